@@ -1,0 +1,37 @@
+package io.leasefs.metadata.log;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.util.function.Consumer;
+
+/**
+ * One member's handle on the replicated log. Methods are called on the metadata event loop, and callbacks run
+ * there later, never inline. The log decides when to write images and purge entries.
+ */
+public interface EditLog {
+    /**
+     * Proposes an entry, which is appended only while this member leads in {@code term}. Success shows as
+     * {@link LogStateMachine#applyEntry}. Entries proposed in one term are applied in order, though any may be
+     * missing.
+     *
+     * @param onFailure gets {@code NOT_LEADER} or {@code UNAVAILABLE} if the entry may or may not commit, and
+     *     {@code NO_SPACE} if it was refused and never will
+     */
+    void appendEntry(long term, ByteString entry, Consumer<Failure> onFailure);
+
+    /**
+     * Passes true once a quorum has confirmed the leader after this call began, and the state machine has applied
+     * every entry that was committed before it began. Passes false if that fails or times out.
+     */
+    void awaitReadBarrier(Consumer<Boolean> callback);
+
+    /** Returns the address of the member that this one believes to lead, or the empty string. */
+    String getLeaderAddress();
+
+    /** Returns the address, leader address, term, members and alerts of this member. */
+    MetadataServerStatus getStatus();
+
+    /** Lets this member vote although too few members have answered its vote gate. */
+    void overrideVoteGate();
+}

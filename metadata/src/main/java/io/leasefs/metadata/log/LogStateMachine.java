@@ -1,0 +1,38 @@
+package io.leasefs.metadata.log;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** What an {@link EditLog} drives. Every method but {@link #readImage} runs on the metadata event loop. */
+public interface LogStateMachine {
+    /**
+     * Applies a committed entry. Indexes increase, with gaps where the log has entries of its own.
+     *
+     * @throws IOException if the entry has an unsupported format; the member must stop
+     */
+    void applyEntry(long index, ByteString entry) throws IOException;
+
+    /** Reports that this member leads in {@code term} and has applied every entry of the earlier terms. */
+    void onLeaderStart(long term);
+
+    void onLeaderStop();
+
+    /** Captures the state after the last applied entry, in time that does not depend on the chunk count. */
+    FrozenImage freezeImage();
+
+    /**
+     * Reads and verifies an image on the calling thread, without changing the state machine.
+     *
+     * @return the action, to be run on the event loop, that replaces the state with the image
+     * @throws IOException if the image is damaged or has an unsupported format
+     */
+    Runnable readImage(InputStream input) throws IOException;
+
+    /** An immutable state that any thread may serialize while later entries are applied. */
+    interface FrozenImage {
+        /** Writes a versioned, checksummed image, which {@code ImageReader.verifyImage} checks without loading it. */
+        void writeImage(OutputStream output) throws IOException;
+    }
+}

@@ -1,0 +1,49 @@
+package io.leasefs.protocol;
+
+import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.runtime.Protocol.Plane;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReadResponse;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import java.time.Duration;
+
+/** The four wire protocols, and the limits on which both ends of each agree. */
+public final class Protocols {
+    public static final Protocol<MetadataRequest, MetadataResponse> METADATA = new Protocol<>(
+            "metadata", Plane.CONTROL, MetadataRequest.getDefaultInstance(), MetadataResponse.getDefaultInstance());
+    public static final Protocol<ReportMessage, ReportCommand> REPORT = new Protocol<>(
+            "report", Plane.CONTROL, ReportMessage.getDefaultInstance(), ReportCommand.getDefaultInstance());
+    public static final Protocol<PipelineRequest, PipelineResponse> PIPELINE = new Protocol<>(
+            "pipeline", Plane.DATA, PipelineRequest.getDefaultInstance(), PipelineResponse.getDefaultInstance());
+    public static final Protocol<ReadRequest, ReadResponse> READ =
+            new Protocol<>("read", Plane.DATA, ReadRequest.getDefaultInstance(), ReadResponse.getDefaultInstance());
+
+    public static final int REPLICA_COUNT = 3;
+
+    /** The largest serialized message, without its payload. */
+    public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+    /** The largest payload of one message. */
+    public static final int MAX_MESSAGE_PAYLOAD_BYTES = 2 << 20;
+
+    /** The longest range of one read request. */
+    public static final int MAX_READ_BYTES = 1 << 20;
+
+    /** The most packet bytes, headers included, that a write stream may have sent but unacknowledged. */
+    public static final int STREAM_WINDOW_BYTES = 8 << 20;
+
+    /** The most chunks of one file that are not yet part of its sealed prefix and not sealed empty. */
+    public static final int MAX_OPEN_CHUNKS = 256;
+
+    /** The width of a session's window of request ids, which bounds its recorded results. */
+    public static final int MAX_PENDING_EDITS = 16_384;
+
+    public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+    private Protocols() {}
+}

@@ -1,0 +1,33 @@
+package io.leasefs.protocol.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/**
+ * One end of an ordered message connection, confined to its {@link EventLoop}. The peer receives a gapless
+ * prefix of the messages, each once. A connection has no timeout of its own: a paused or partitioned peer is
+ * silent, and the protocol above detects that. No method calls the listener before it returns.
+ */
+public interface Connection<M> {
+    /**
+     * Queues a message, also while the connection is still being established, and takes ownership of one
+     * reference to {@code payload}. After a close the message is dropped.
+     */
+    void send(M message, ByteBuf payload);
+
+    default void send(M message) {
+        send(message, Unpooled.EMPTY_BUFFER);
+    }
+
+    /**
+     * Returns whether the send queue is below its high watermark. A sender that has no window of its own stops
+     * until {@link ConnectionListener#onWritable}.
+     */
+    boolean isWritable();
+
+    /** Stops or resumes reading, which pushes back on the peer. Messages already read are still delivered. */
+    void setReadEnabled(boolean isEnabled);
+
+    /** Closes the connection. Queued messages may be lost, and the local listener gets no further calls. */
+    void close();
+}

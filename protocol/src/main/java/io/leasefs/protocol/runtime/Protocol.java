@@ -1,0 +1,23 @@
+package io.leasefs.protocol.runtime;
+
+import com.google.protobuf.Message;
+
+/**
+ * The message types of one kind of {@link Connection}.
+ *
+ * @param name identifies the protocol in the handshake
+ * @param plane selects the transport
+ * @param requestPrototype the default instance of what the connecting side sends
+ * @param responsePrototype the default instance of what the accepting side sends
+ */
+public record Protocol<Q extends Message, R extends Message>(
+        String name, Plane plane, Q requestPrototype, R responsePrototype) {
+
+    /** The transport of a protocol. */
+    public enum Plane {
+        /** A gRPC stream to a metadata server. Messages have no payload. */
+        CONTROL,
+        /** A TCP connection to a chunk server. */
+        DATA
+    }
+}
