@@ -1,0 +1,26 @@
+package io.leasefs.chunkserver;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The identity and location of one chunk server.
+ *
+ * @param name the node name; a new storage id under a known name retires the old storage id
+ * @param address the {@code host:port} on which the server listens and at which its peers reach it
+ * @param failureDomain servers that can fail together, such as those of one rack, share this value
+ * @param dataDirectories one per disk; only {@link ChunkServerNode} uses them
+ */
+public record ChunkServerConfig(
+        String clusterId,
+        String name,
+        String address,
+        String failureDomain,
+        List<String> metadataAddresses,
+        List<Path> dataDirectories) {
+
+    public ChunkServerConfig {
+        metadataAddresses = List.copyOf(metadataAddresses);
+        dataDirectories = List.copyOf(dataDirectories);
+    }
+}

@@ -1,0 +1,22 @@
+package io.leasefs.chunkserver;
+
+import java.time.Duration;
+
+/**
+ * The rates and bounds of a chunk server.
+ *
+ * @param scrubPeriod the shortest time in which the scrubber verifies every sealed replica once
+ * @param scrubBytesPerSecond the highest rate at which the scrubber reads
+ * @param copyBytesPerSecond the highest rate at which the server receives copies
+ * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
+ */
+public record ChunkServerSettings(
+        Duration scrubPeriod, long scrubBytesPerSecond, long copyBytesPerSecond, long writeBufferBytes) {
+
+    public static final ChunkServerSettings DEFAULT =
+            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20);
+
+    public ChunkServerSettings withScrubPeriod(Duration period) {
+        return new ChunkServerSettings(period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes);
+    }
+}
