@@ -1,0 +1,153 @@
+package io.leasefs.metadata;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.image.ImageWriter;
+import io.leasefs.metadata.log.EditLog;
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.StateSnapshot;
+import io.leasefs.metadata.rpc.ClientConnection;
+import io.leasefs.metadata.rpc.Leader;
+import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logic of one metadata server, confined to one event loop. Every member applies the log and receives chunk
+ * server reports; a {@link Leader} exists only while this member leads.
+ */
+public final class MetadataServer implements LogStateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+
+    private final EventLoop loop;
+    private final Executor workerPool;
+    private final Network network;
+    private final EditLog editLog;
+    private final MetadataSettings settings;
+    private MetadataState state = MetadataState.createEmpty();
+    private @Nullable StorageManager storage;
+    private @Nullable Leader leader;
+
+    /** Any thread may construct the server. It first uses {@code editLog} after {@link #start}. */
+    public MetadataServer(
+            EventLoop loop, Executor workerPool, Network network, EditLog editLog, MetadataSettings settings) {
+        this.loop = loop;
+        this.workerPool = workerPool;
+        this.network = network;
+        this.editLog = editLog;
+        this.settings = settings;
+    }
+
+    /** Accepts clients and chunk servers. Must be called on the loop. */
+    public void start() {
+        network.listen(
+                Protocols.METADATA,
+                () -> loop,
+                connection -> new ClientConnection(connection, editLog, this::handleRequest));
+        network.listen(Protocols.REPORT, () -> loop, connection -> getStorage().acceptConnection(connection));
+    }
+
+    /** Returns the applied state, which an image may replace. Only the loop's thread may use it. */
+    public MetadataState getState() {
+        return state;
+    }
+
+    @Override
+    public void applyEntry(long index, ByteString data) throws IOException {
+        StorageManager currentStorage = getStorage();
+        LogEntry entry = LogEntry.parseFrom(data);
+        List<MetadataResponse> responses = state.applyEntry(index, entry);
+        currentStorage.onEntryApplied();
+        if (leader != null) {
+            leader.onEntryApplied(entry, responses);
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        onLeaderStop();
+        LOG.info("Leading in term {} from index {}", term, state.getAppliedIndex());
+        leader = new Leader(term, loop, editLog, settings, state, getStorage());
+        leader.start();
+    }
+
+    @Override
+    public void onLeaderStop() {
+        if (leader != null) {
+            LOG.info("No longer leading in term {}", leader.getTerm());
+            leader.stop();
+            leader = null;
+        }
+    }
+
+    @Override
+    public FrozenImage freezeImage() {
+        StateSnapshot snapshot = state.takeSnapshot();
+        return output -> ImageWriter.writeImage(snapshot, output);
+    }
+
+    @Override
+    public Runnable readImage(InputStream input) throws IOException {
+        MetadataState loadedState = ImageReader.readImage(input);
+        return () -> {
+            onLeaderStop();
+            // Locations refer to the replaced state. The chunk servers reconnect and report again.
+            if (storage != null) {
+                storage.close();
+                storage = null;
+            }
+            state = loadedState;
+        };
+    }
+
+    private StorageManager getStorage() {
+        if (storage == null) {
+            storage = new StorageManager(loop, workerPool, settings, state);
+        }
+        return storage;
+    }
+
+    private void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
+        if (request.hasGetStatus()) {
+            callback.accept(MetadataResponse.newBuilder()
+                    .setClusterStatus(describeCluster())
+                    .build());
+        } else if (request.getAdmin().hasOverrideVoteGate()) {
+            editLog.overrideVoteGate();
+            callback.accept(Responses.SUCCESS);
+        } else if (leader == null) {
+            callback.accept(Responses.NOT_LEADER);
+        } else {
+            leader.handleRequest(request, callback);
+        }
+    }
+
+    private ClusterStatus describeCluster() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+                .setServer(editLog.getStatus().toBuilder()
+                        .setIsLeader(leader != null)
+                        .setAppliedIndex(state.getAppliedIndex()));
+        if (leader != null) {
+            status.setFileCount(state.getNamespace().getFileCount())
+                    .setOpenFileCount(state.getOpenFiles().getOpenFileCount())
+                    .setSessionCount(state.getSessions().getSessionCount());
+            getStorage().describeStorage(status);
+        }
+        return status.build();
+    }
+}

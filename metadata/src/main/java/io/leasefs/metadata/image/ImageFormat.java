@@ -1,0 +1,28 @@
+package io.leasefs.metadata.image;
+
+import com.google.common.primitives.Longs;
+import java.util.zip.CRC32C;
+
+/**
+ * The framing of an image: {@code u64 MAGIC, u32 VERSION}, then blocks of {@code u32 length, u32 checksum, bytes}.
+ * The bytes are an {@code ImageBlock}, and an empty block ends the image. Integers are big-endian.
+ */
+final class ImageFormat {
+    /** "LFSIMAGE" in ASCII. */
+    static final long MAGIC = 0x4C46_5349_4D41_4745L;
+
+    static final int VERSION = 1;
+
+    /** Above the largest record: a file with the most chunks, or a session with the most recorded responses. */
+    static final int MAX_BLOCK_BYTES = 512 << 20;
+
+    private ImageFormat() {}
+
+    /** Covers the block's position too, so that a missing, repeated or moved block is detected. */
+    static int computeChecksum(long blockIndex, byte[] block) {
+        var checksum = new CRC32C();
+        checksum.update(Longs.toByteArray(blockIndex));
+        checksum.update(block);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,78 @@
+package io.leasefs.metadata.image;
+
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.wire.ImageBlock;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Reads the {@link ImageFormat}. Damage of any kind is an {@link IOException}, never a partial state. */
+public final class ImageReader {
+    private final DataInputStream input;
+    private long blockCount;
+
+    private ImageReader(InputStream input) {
+        this.input = new DataInputStream(input);
+    }
+
+    /** Checks the framing and every checksum, without building the state. */
+    public static void verifyImage(InputStream input) throws IOException {
+        var reader = new ImageReader(input);
+        byte[] block;
+        do {
+            block = reader.readBlock();
+        } while (block.length > 0);
+    }
+
+    public static MetadataState readImage(InputStream input) throws IOException {
+        var reader = new ImageReader(input);
+        try {
+            var state =
+                    new MetadataState(ImageBlock.parseFrom(reader.readBlock()).getHeader());
+            for (byte[] block = reader.readBlock(); block.length > 0; block = reader.readBlock()) {
+                state.loadBlock(ImageBlock.parseFrom(block));
+            }
+            state.finishLoading();
+            return state;
+        } catch (RuntimeException error) {
+            throw new IOException("image has valid checksums but inconsistent records: " + error, error);
+        }
+    }
+
+    /** Returns the next verified block, which is empty at the end of the image. */
+    private byte[] readBlock() throws IOException {
+        try {
+            if (blockCount == 0) {
+                readPreamble();
+            }
+            int length = input.readInt();
+            int checksum = input.readInt();
+            if (length < 0 || length > ImageFormat.MAX_BLOCK_BYTES) {
+                throw new IOException("image block %d has the invalid length %d".formatted(blockCount, length));
+            }
+            // readNBytes allocates as it reads, so a damaged length costs no more memory than the image's size.
+            byte[] block = input.readNBytes(length);
+            if (block.length != length || checksum != ImageFormat.computeChecksum(blockCount, block)) {
+                throw new IOException("image block " + blockCount + " is truncated or fails its CRC32C");
+            }
+            if (length == 0 && input.read() != -1) {
+                throw new IOException("image has bytes after its last block");
+            }
+            blockCount++;
+            return block;
+        } catch (EOFException error) {
+            throw new IOException("image is truncated in block " + blockCount, error);
+        }
+    }
+
+    private void readPreamble() throws IOException {
+        if (input.readLong() != ImageFormat.MAGIC) {
+            throw new IOException("image does not start with LFSIMAGE");
+        }
+        int version = input.readInt();
+        if (version != ImageFormat.VERSION) {
+            throw new IOException("image has format version %d, expected %d".formatted(version, ImageFormat.VERSION));
+        }
+    }
+}

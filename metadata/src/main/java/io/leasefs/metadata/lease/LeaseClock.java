@@ -1,0 +1,53 @@
+package io.leasefs.metadata.lease;
+
+import io.leasefs.metadata.log.ReadBatcher;
+import io.leasefs.protocol.runtime.EventLoop;
+
+/**
+ * The time by which leases expire and chunk servers die, for one term. It advances only when a quorum has just
+ * confirmed the leader, and by a capped step, so that a pause or a partition of the leader expires nobody.
+ */
+public final class LeaseClock {
+    private static final long TICK_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_STEP_NANOS = 2 * TICK_INTERVAL_NANOS;
+
+    private final EventLoop loop;
+    private final ReadBatcher readBatcher;
+    private long nowNanos;
+    private long lastTickNanoTime;
+    private boolean isStopped;
+
+    public LeaseClock(EventLoop loop, ReadBatcher readBatcher) {
+        this.loop = loop;
+        this.readBatcher = readBatcher;
+    }
+
+    public long getNanos() {
+        return nowNanos;
+    }
+
+    /** Runs {@code onTick} after each advance. */
+    public void start(Runnable onTick) {
+        lastTickNanoTime = loop.getNanoTime();
+        confirmLeadership(onTick);
+    }
+
+    public void stop() {
+        isStopped = true;
+    }
+
+    private void confirmLeadership(Runnable onTick) {
+        readBatcher.awaitReadBarrier(isConfirmed -> {
+            if (isStopped) {
+                return;
+            }
+            long elapsedNanos = loop.getNanoTime() - lastTickNanoTime;
+            lastTickNanoTime += elapsedNanos;
+            loop.schedule(TICK_INTERVAL_NANOS, () -> confirmLeadership(onTick));
+            if (isConfirmed) {
+                nowNanos += Math.min(elapsedNanos, MAX_STEP_NANOS);
+                onTick.run();
+            }
+        });
+    }
+}

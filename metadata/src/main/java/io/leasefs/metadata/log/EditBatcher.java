@@ -1,0 +1,135 @@
+package io.leasefs.metadata.log;
+
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Packs one term's edits into log entries and routes each response to its proposer. Few entries are in flight at
+ * once, so the batch size grows with the load and an idle leader adds no delay.
+ */
+public final class EditBatcher {
+    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+    /** Charged per edit beside its size, so that the byte limits bound the number of edits too. */
+    private static final int EDIT_OVERHEAD_BYTES = 64;
+
+    private final EventLoop loop;
+    private final EditLog editLog;
+    private final long term;
+    private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+    private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
+    private int queuedBytes;
+    private long nextSequenceNumber;
+    private boolean isAppendScheduled;
+    private boolean isClosed;
+
+    public EditBatcher(EventLoop loop, EditLog editLog, long term) {
+        this.loop = loop;
+        this.editLog = editLog;
+        this.term = term;
+    }
+
+    /** Calls back exactly once, never inline. After NOT_LEADER or UNAVAILABLE the edit may still commit. */
+    public void proposeEdit(Edit edit, Consumer<MetadataResponse> callback) {
+        if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
+            MetadataResponse response = isClosed ? Responses.NOT_LEADER : Responses.OVERLOADED;
+            loop.execute(() -> callback.accept(response));
+            return;
+        }
+        var proposal = new Proposal(edit, callback);
+        queue.add(proposal);
+        queuedBytes += proposal.getChargedBytes();
+        scheduleAppend();
+    }
+
+    /** Answers the proposers of {@code entry}, if this batcher appended it. */
+    public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
+        List<Proposal> proposals = entry.getTerm() == term ? entriesInFlight.remove(entry.getSequenceNumber()) : null;
+        if (proposals != null) {
+            scheduleAppend();
+            for (int index = 0; index < proposals.size(); index++) {
+                proposals.get(index).callback().accept(responses.get(index));
+            }
+        }
+    }
+
+    /** Fails every waiting edit, because the term has ended. */
+    public void close() {
+        isClosed = true;
+        var proposals = new ArrayList<Proposal>();
+        entriesInFlight.values().forEach(proposals::addAll);
+        proposals.addAll(queue);
+        entriesInFlight.clear();
+        queue.clear();
+        loop.execute(() -> proposals.forEach(proposal -> proposal.callback().accept(Responses.NOT_LEADER)));
+    }
+
+    /** Defers the append, so that the requests that are already queued on the loop share the entry. */
+    private void scheduleAppend() {
+        if (!isAppendScheduled && canAppend()) {
+            isAppendScheduled = true;
+            loop.execute(() -> {
+                isAppendScheduled = false;
+                while (canAppend()) {
+                    appendEntry();
+                }
+            });
+        }
+    }
+
+    private boolean canAppend() {
+        return !queue.isEmpty() && entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT;
+    }
+
+    private void appendEntry() {
+        long sequenceNumber = nextSequenceNumber++;
+        LogEntry.Builder entry = LogEntry.newBuilder()
+                .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
+                .setTerm(term)
+                .setSequenceNumber(sequenceNumber)
+                .setTimeMillis(loop.getWallClockMillis());
+        var proposals = new ArrayList<Proposal>();
+        int entryBytes = 0;
+        while (entryBytes < MAX_ENTRY_BYTES && !queue.isEmpty()) {
+            Proposal proposal = queue.remove();
+            proposals.add(proposal);
+            entry.addEdits(proposal.edit());
+            entryBytes += proposal.getChargedBytes();
+        }
+        queuedBytes -= entryBytes;
+        entriesInFlight.put(sequenceNumber, proposals);
+        editLog.appendEntry(term, entry.build().toByteString(), failure -> failEntry(sequenceNumber, failure));
+    }
+
+    private void failEntry(long sequenceNumber, Failure failure) {
+        List<Proposal> proposals = entriesInFlight.remove(sequenceNumber);
+        if (proposals == null) {
+            return;
+        }
+        scheduleAppend();
+        // NO_SPACE is final for this attempt only. An earlier attempt of the same edit may have committed, so the
+        // proposer must not take it as the edit's outcome.
+        ErrorCode code = failure.getCode() == ErrorCode.NOT_LEADER ? ErrorCode.NOT_LEADER : ErrorCode.UNAVAILABLE;
+        MetadataResponse response =
+                Responses.wrapFailure(failure.toBuilder().setCode(code).build());
+        proposals.forEach(proposal -> proposal.callback().accept(response));
+    }
+
+    private record Proposal(Edit edit, Consumer<MetadataResponse> callback) {
+        int getChargedBytes() {
+            return edit.getSerializedSize() + EDIT_OVERHEAD_BYTES;
+        }
+    }
+}

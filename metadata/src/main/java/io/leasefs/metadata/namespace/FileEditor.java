@@ -1,0 +1,270 @@
+package io.leasefs.metadata.namespace;
+
+import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static io.leasefs.protocol.wire.ErrorCode.LEASE_HELD;
+import static io.leasefs.protocol.wire.ErrorCode.LEASE_LOST;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.FormatMethod;
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.LeaseGrant;
+import io.leasefs.protocol.wire.RecoveryTicket;
+import io.leasefs.protocol.wire.SealChunks;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/** The life cycle of a file: lease grants, chunks, seals, close, revocation and the end of a recovery. */
+public final class FileEditor {
+    /** Bounds the extent array of one file, and its record in an image. */
+    public static final int MAX_CHUNKS_PER_FILE = 1 << 24;
+
+    private final Namespace namespace;
+    private final IdAllocator idAllocator;
+
+    FileEditor(Namespace namespace, IdAllocator idAllocator) {
+        this.namespace = namespace;
+        this.idAllocator = idAllocator;
+    }
+
+    /** Returns the file of {@code lease}, or throws {@code LEASE_LOST} if that epoch is not the current one. */
+    public FileInode getLeasedFile(FileLease lease) throws LeaseFsException {
+        FileInode file = namespace.findLiveFile(lease.getFileId());
+        if (file == null) {
+            throw LeaseFsException.create(LEASE_LOST, "lease lost: file %d was deleted", lease.getFileId());
+        }
+        if (file.epoch() != lease.getEpoch() || file.hasEpochEnded(lease.getEpoch())) {
+            throw LeaseFsException.create(
+                    LEASE_LOST,
+                    "lease lost: epoch %d of %s has ended",
+                    lease.getEpoch(),
+                    namespace.describeInode(file));
+        }
+        return file;
+    }
+
+    LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis) throws LeaseFsException {
+        namespace.checkCreatable(FilePath.parse(request.getPath()), request);
+        var lease = new Lease(sessionId, ImmutableList.of(), request.getPublishOnClose() ? request : null);
+        var file = new FileInode(
+                idAllocator.allocateInodeId(),
+                Inode.NO_PARENT_ID,
+                "",
+                timeMillis,
+                idAllocator.getEpochAfter(0),
+                0,
+                0,
+                SealedExtents.EMPTY,
+                lease);
+        if (request.getPublishOnClose()) {
+            namespace.putFile(file);
+        } else {
+            namespace.linkFile(file, request, timeMillis);
+        }
+        return createGrant(file);
+    }
+
+    LeaseGrant appendFile(long sessionId, FilePath path) throws LeaseFsException {
+        FileInode file = namespace.resolveFile(path);
+        if (file.isOpen()) {
+            throw LeaseFsException.create(
+                    LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");
+        }
+        return createGrant(startEpoch(file, new Lease(sessionId, ImmutableList.of(), null)));
+    }
+
+    void addChunk(long sessionId, AddChunk request) throws LeaseFsException {
+        FileInode file = getOwnFile(sessionId, request.getLease());
+        checkEdit(
+                request.getChunkIndex() == file.chunkCount(),
+                "chunk_index is %d, expected %d",
+                request.getChunkIndex(),
+                file.chunkCount());
+        checkEdit(file.chunkCount() < MAX_CHUNKS_PER_FILE, "a file has at most %d chunks", MAX_CHUNKS_PER_FILE);
+        checkEdit(
+                file.getOpenChunks().size() < Protocols.MAX_OPEN_CHUNKS,
+                "a file has at most %d open chunks",
+                Protocols.MAX_OPEN_CHUNKS);
+        List<Long> members = request.getMemberStorageIdsList();
+        checkEdit(
+                request.getPipelineId() != 0
+                        && members.size() == Protocols.REPLICA_COUNT
+                        && new HashSet<>(members).size() == members.size(),
+                "a chunk needs a nonzero pipeline_id and %d distinct members",
+                Protocols.REPLICA_COUNT);
+        ImmutableList<AddChunk> openChunks = ImmutableList.<AddChunk>builder()
+                .addAll(file.getOpenChunks())
+                .add(request.toBuilder().clearLease().build())
+                .build();
+        namespace.putFile(file.withLease(
+                file.epoch(), file.chunkCount() + 1, getLease(file).withOpenChunks(openChunks)));
+    }
+
+    void sealChunks(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
+        FileInode file = getOwnFile(sessionId, request.getLease());
+        var openChunks = new ArrayList<>(file.getOpenChunks());
+        SealedExtents extents = applySeals(file, request.getSealsList(), openChunks, false);
+        long openCapacityBytes = openChunks.size() * MetadataSettings.MAX_CHUNK_SIZE_BYTES;
+        checkEdit(
+                request.getFlushPoint() >= 0 && request.getFlushPoint() <= extents.getLength() + openCapacityBytes,
+                "flush_point %d lies beyond the chunks of the file",
+                request.getFlushPoint());
+        namespace.putFile(file.withContent(
+                timeMillis,
+                Math.max(file.flushPoint(), request.getFlushPoint()),
+                extents,
+                getLease(file).withOpenChunks(ImmutableList.copyOf(openChunks))));
+    }
+
+    void closeFile(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
+        FileInode file = getOwnFile(sessionId, request.getLease());
+        SealedExtents extents = applySeals(file, request.getSealsList(), new ArrayList<>(file.getOpenChunks()), true);
+        long length = request.getFlushPoint();
+        checkEdit(
+                length == extents.getLength() && length >= file.flushPoint(),
+                "flush_point %d must equal the sealed length %d and be at least the logged flush point %d",
+                length,
+                extents.getLength(),
+                file.flushPoint());
+        FileInode closedFile = file.withContent(timeMillis, length, extents.truncateTo(length), null);
+        CreateFile publication = getLease(file).publication();
+        if (publication == null) {
+            namespace.putFile(closedFile);
+            return;
+        }
+        try {
+            namespace.linkFile(closedFile, publication, timeMillis);
+        } catch (LeaseFsException error) {
+            namespace.removeFile(file);
+            throw error;
+        }
+    }
+
+    RecoveryTicket startRecovery(FilePath path) throws LeaseFsException {
+        long fileId = namespace.resolveFile(path).id();
+        revokeLease(fileId);
+        return RecoveryTicket.newBuilder()
+                .setFileId(fileId)
+                .setEpoch(requireNonNull(namespace.findFile(fileId)).epoch())
+                .build();
+    }
+
+    void abandonLease(long sessionId, FileLease lease) {
+        FileInode file = namespace.findFile(lease.getFileId());
+        if (file != null
+                && file.epoch() == lease.getEpoch()
+                && file.lease() != null
+                && file.lease().sessionId() == sessionId) {
+            revokeLease(file.id());
+        }
+    }
+
+    /** Puts a file that has a writer into recovery. A repeated call must not restart a running recovery. */
+    void revokeLease(long fileId) {
+        FileInode file = requireNonNull(namespace.findFile(fileId));
+        Lease lease = file.lease();
+        if (lease == null || lease.isRevoked()) {
+            return;
+        }
+        if (lease.publication() != null) {
+            namespace.removeFile(file);
+        } else {
+            startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+        }
+    }
+
+    void finishRecovery(FinishRecovery request, long timeMillis) throws LeaseFsException {
+        FileInode file = namespace.findFile(request.getFileId());
+        if (file == null || !file.isRecovering() || file.epoch() != request.getEpoch()) {
+            throw LeaseFsException.create(
+                    LEASE_LOST, "file %d is not in recovery at epoch %d", request.getFileId(), request.getEpoch());
+        }
+        SealedExtents extents = applySeals(file, request.getSealsList(), new ArrayList<>(file.getOpenChunks()), true);
+        long length = request.getLength();
+        long minLength = request.getAcceptsLoss() ? 0 : file.flushPoint();
+        checkEdit(
+                length >= minLength && length <= extents.getLength(),
+                "length %d must be between %d and the sealed length %d",
+                length,
+                minLength,
+                extents.getLength());
+        namespace.putFile(file.withContent(timeMillis, length, extents.truncateTo(length), null));
+    }
+
+    private FileInode startEpoch(FileInode file, Lease lease) {
+        FileInode after = file.withLease(idAllocator.getEpochAfter(file.epoch()), file.chunkCount(), lease);
+        namespace.putFile(after);
+        return after;
+    }
+
+    private FileInode getOwnFile(long sessionId, FileLease lease) throws LeaseFsException {
+        FileInode file = getLeasedFile(lease);
+        checkEdit(getLease(file).sessionId() == sessionId, "file %d is leased to another session", file.id());
+        return file;
+    }
+
+    /**
+     * Returns the extents after {@code seals}, and removes the sealed chunks from {@code openChunks}.
+     *
+     * @param isFinal whether the chunks without a seal become empty, so that a later nonempty seal may skip them
+     */
+    private static SealedExtents applySeals(
+            FileInode file, List<ChunkSeal> seals, List<AddChunk> openChunks, boolean isFinal) throws LeaseFsException {
+        SealedExtents extents = file.extents();
+        int previousIndex = -1;
+        for (ChunkSeal seal : seals) {
+            int chunkIndex = seal.getChunkIndex();
+            checkEdit(
+                    chunkIndex > previousIndex && openChunks.removeIf(chunk -> chunk.getChunkIndex() == chunkIndex),
+                    "chunk %d is not open, or its seal is out of order",
+                    chunkIndex);
+            previousIndex = chunkIndex;
+            if (seal.getStartOffset() == seal.getEndOffset()) {
+                continue;
+            }
+            checkEdit(
+                    isFinal || openChunks.isEmpty() || openChunks.getFirst().getChunkIndex() > chunkIndex,
+                    "chunk %d is sealed before a lower open chunk",
+                    chunkIndex);
+            checkEdit(
+                    seal.getStartOffset() == extents.getLength()
+                            && seal.getEndOffset() > seal.getStartOffset()
+                            && seal.getEndOffset() - seal.getStartOffset() <= MetadataSettings.MAX_CHUNK_SIZE_BYTES,
+                    "extent [%d, %d) of chunk %d must start at the sealed length %d and fit in a chunk",
+                    seal.getStartOffset(),
+                    seal.getEndOffset(),
+                    chunkIndex,
+                    extents.getLength());
+            extents = extents.appendChunk(chunkIndex, seal.getEndOffset(), file.epoch());
+        }
+        return extents;
+    }
+
+    private static Lease getLease(FileInode openFile) {
+        return requireNonNull(openFile.lease());
+    }
+
+    private static LeaseGrant createGrant(FileInode file) {
+        return LeaseGrant.newBuilder()
+                .setLease(FileLease.newBuilder().setFileId(file.id()).setEpoch(file.epoch()))
+                .setLength(file.flushPoint())
+                .setNextChunkIndex(file.chunkCount())
+                .build();
+    }
+
+    @FormatMethod
+    private static void checkEdit(boolean condition, String format, Object... arguments) throws LeaseFsException {
+        if (!condition) {
+            throw LeaseFsException.create(INVALID_ARGUMENT, format, arguments);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.leasefs.metadata.namespace;
+
+import io.leasefs.protocol.wire.AddChunk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file. Each chunk index below {@code chunkCount} is open, if the lease lists it, and sealed otherwise. Any
+ * thread may read a safely published instance.
+ *
+ * @param epoch raised by every lease grant and revocation
+ * @param flushPoint the logged flush point, which is the length of a closed file
+ * @param chunkCount the next chunk index
+ * @param lease null if the file is closed
+ */
+public record FileInode(
+        long id,
+        long parentId,
+        String name,
+        long modificationTimeMillis,
+        long epoch,
+        long flushPoint,
+        int chunkCount,
+        SealedExtents extents,
+        @Nullable Lease lease)
+        implements Inode {
+
+    /** Returns whether a writer holds the lease or the file is in recovery. */
+    public boolean isOpen() {
+        return lease != null;
+    }
+
+    public boolean isRecovering() {
+        return lease != null && lease.isRevoked();
+    }
+
+    /** Returns the open chunks in index order. */
+    public List<AddChunk> getOpenChunks() {
+        return lease == null ? List.of() : lease.openChunks();
+    }
+
+    /** Returns the open chunk with this index, or null if that chunk is sealed or was never added. */
+    public @Nullable AddChunk findOpenChunk(int chunkIndex) {
+        for (AddChunk chunk : getOpenChunks()) {
+            if (chunk.getChunkIndex() == chunkIndex) {
+                return chunk;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether no chunk can be added under {@code leaseEpoch} any more. Once true, it stays true. */
+    public boolean hasEpochEnded(long leaseEpoch) {
+        return epoch > leaseEpoch || (epoch == leaseEpoch && (lease == null || lease.isRevoked()));
+    }
+
+    @Override
+    public FileInode withLink(long parentId, String name) {
+        return new FileInode(id, parentId, name, modificationTimeMillis, epoch, flushPoint, chunkCount, extents, lease);
+    }
+
+    FileInode withLease(long epoch, int chunkCount, Lease lease) {
+        return new FileInode(id, parentId, name, modificationTimeMillis, epoch, flushPoint, chunkCount, extents, lease);
+    }
+
+    FileInode withContent(long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease) {
+        return new FileInode(id, parentId, name, timeMillis, epoch, flushPoint, chunkCount, extents, lease);
+    }
+}

@@ -1,0 +1,84 @@
+package io.leasefs.metadata.namespace;
+
+import io.leasefs.metadata.wire.IdCounters;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Issues inode ids, session ids and lease epochs. The generation is in the high bits of each, so a value that was
+ * issued in a lost part of the log is never issued again after the generation is raised.
+ */
+public final class IdAllocator {
+    public static final int MAX_GENERATION = (1 << 15) - 1;
+
+    private static final int ID_GENERATION_SHIFT = 48;
+    private static final int EPOCH_GENERATION_SHIFT = 32;
+
+    private int generation;
+    private long nextInodeId;
+    private long nextSessionId;
+    private final LongArrayList earlierInodeIdLimits;
+
+    IdAllocator(IdCounters counters) {
+        generation = counters.getGeneration();
+        nextInodeId = counters.getNextInodeId();
+        nextSessionId = counters.getNextSessionId();
+        earlierInodeIdLimits = new LongArrayList(counters.getEarlierInodeIdLimitsList());
+    }
+
+    public int getGeneration() {
+        return generation;
+    }
+
+    /** Returns whether this log issued {@code inodeId}. An issued id without an inode belongs to a deleted one. */
+    public boolean isInodeIdIssued(long inodeId) {
+        long idGeneration = inodeId >>> ID_GENERATION_SHIFT;
+        if (idGeneration == generation) {
+            return inodeId > 0 && inodeId < nextInodeId;
+        }
+        for (int index = 0; index < earlierInodeIdLimits.size(); index++) {
+            long limit = earlierInodeIdLimits.getLong(index);
+            if (limit >>> ID_GENERATION_SHIFT == idGeneration) {
+                return inodeId > 0 && inodeId < limit;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the generation in which a lease epoch, and so a chunk version, was issued. */
+    public static int getEpochGeneration(long epoch) {
+        return (int) (epoch >>> EPOCH_GENERATION_SHIFT);
+    }
+
+    long allocateInodeId() {
+        return nextInodeId++;
+    }
+
+    long allocateSessionId() {
+        return nextSessionId++;
+    }
+
+    long getEpochAfter(long epoch) {
+        return Math.max(epoch + 1, (long) generation << EPOCH_GENERATION_SHIFT);
+    }
+
+    /** Returns false, without a change, unless {@code newGeneration} is higher and within the limit. */
+    boolean raiseGeneration(int newGeneration) {
+        if (newGeneration <= generation || newGeneration > MAX_GENERATION) {
+            return false;
+        }
+        earlierInodeIdLimits.add(nextInodeId);
+        generation = newGeneration;
+        nextInodeId = (long) generation << ID_GENERATION_SHIFT;
+        nextSessionId = nextInodeId;
+        return true;
+    }
+
+    IdCounters encodeCounters() {
+        return IdCounters.newBuilder()
+                .setGeneration(generation)
+                .setNextInodeId(nextInodeId)
+                .setNextSessionId(nextSessionId)
+                .addAllEarlierInodeIdLimits(earlierInodeIdLimits)
+                .build();
+    }
+}

@@ -1,0 +1,23 @@
+package io.leasefs.metadata.namespace;
+
+/** An immutable file or directory. A change replaces the inode, so a snapshot can share it with the live state. */
+public sealed interface Inode permits DirectoryInode, FileInode {
+    long ROOT_ID = 1;
+
+    /** The parent id of the root, and of a file that is published on close. */
+    long NO_PARENT_ID = 0;
+
+    /** The parent id of a deleted directory whose descendants are not yet reclaimed. */
+    long DETACHED_PARENT_ID = -1;
+
+    long id();
+
+    long parentId();
+
+    String name();
+
+    long modificationTimeMillis();
+
+    /** Returns this inode at another position in the tree. */
+    Inode withLink(long parentId, String name);
+}

@@ -1,0 +1,65 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.ImmutableList;
+import io.leasefs.metadata.wire.FileRecord;
+import io.leasefs.metadata.wire.InodeRecord;
+import io.leasefs.metadata.wire.LeaseRecord;
+
+/** Converts between inodes and their records in an image. */
+final class InodeCodec {
+    private InodeCodec() {}
+
+    static InodeRecord encodeInode(Inode inode) {
+        InodeRecord.Builder record = InodeRecord.newBuilder()
+                .setId(inode.id())
+                .setParentId(inode.parentId())
+                .setName(inode.name())
+                .setModificationTimeMillis(inode.modificationTimeMillis());
+        if (inode instanceof FileInode file) {
+            FileRecord.Builder fileRecord = FileRecord.newBuilder()
+                    .setEpoch(file.epoch())
+                    .setFlushPoint(file.flushPoint())
+                    .setChunkCount(file.chunkCount());
+            file.extents().encodeInto(fileRecord);
+            if (file.lease() != null) {
+                fileRecord.setLease(encodeLease(file.lease()));
+            }
+            record.setFile(fileRecord);
+        }
+        return record.build();
+    }
+
+    static Inode decodeInode(InodeRecord record) {
+        if (!record.hasFile()) {
+            return new DirectoryInode(
+                    record.getId(), record.getParentId(), record.getName(), record.getModificationTimeMillis());
+        }
+        FileRecord file = record.getFile();
+        return new FileInode(
+                record.getId(),
+                record.getParentId(),
+                record.getName(),
+                record.getModificationTimeMillis(),
+                file.getEpoch(),
+                file.getFlushPoint(),
+                file.getChunkCount(),
+                SealedExtents.decodeFrom(file),
+                file.hasLease() ? decodeLease(file.getLease()) : null);
+    }
+
+    private static LeaseRecord encodeLease(Lease lease) {
+        LeaseRecord.Builder record =
+                LeaseRecord.newBuilder().setSessionId(lease.sessionId()).addAllOpenChunks(lease.openChunks());
+        if (lease.publication() != null) {
+            record.setPublication(lease.publication());
+        }
+        return record.build();
+    }
+
+    private static Lease decodeLease(LeaseRecord record) {
+        return new Lease(
+                record.getSessionId(),
+                ImmutableList.copyOf(record.getOpenChunksList()),
+                record.hasPublication() ? record.getPublication() : null);
+    }
+}

@@ -1,0 +1,104 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.Iterators;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inodes by id, with copy-on-write snapshots.
+ *
+ * <p>Ids are issued in sequence, so the table keeps pages of 64 consecutive ids. A snapshot copies the page
+ * references, and the first later write to a page copies that page. An empty page is dropped.
+ *
+ * <p>One thread writes. Any thread may look up and iterate: inodes have only final fields, so a racing read gets a
+ * whole inode that is at least as new as the reader's last synchronization with the writer.
+ */
+final class InodeTable {
+    private static final int PAGE_SHIFT = 6;
+    private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+
+    private final ConcurrentHashMap<Long, Page> pages = new ConcurrentHashMap<>();
+    private long snapshotCount;
+
+    @Nullable
+    Inode findInode(long id) {
+        Page page = pages.get(id >>> PAGE_SHIFT);
+        return page == null ? null : page.inodes[getSlot(id)];
+    }
+
+    void putInode(Inode inode) {
+        Page page = getWritablePage(inode.id());
+        if (page.inodes[getSlot(inode.id())] == null) {
+            page.inodeCount++;
+        }
+        page.inodes[getSlot(inode.id())] = inode;
+    }
+
+    /** Removes an inode that is present. */
+    void removeInode(long id) {
+        Page page = getWritablePage(id);
+        page.inodes[getSlot(id)] = null;
+        if (--page.inodeCount == 0) {
+            pages.remove(page.number);
+        }
+    }
+
+    /** Iterates over the live table. An inode that is present throughout is returned once. */
+    Iterator<Inode> iterateInodes() {
+        return Iterators.concat(Iterators.transform(pages.keySet().iterator(), number -> {
+            Page page = pages.get(number);
+            return (page == null ? List.<Inode>of() : page.streamInodes().toList()).iterator();
+        }));
+    }
+
+    /** Returns a source of the present inodes in id order, which any thread may use while the table changes. */
+    Supplier<Stream<Inode>> takeSnapshot() {
+        snapshotCount++;
+        Page[] frozenPages = pages.values().toArray(new Page[0]);
+        return () -> Arrays.stream(frozenPages)
+                .sorted(Comparator.comparingLong(page -> page.number))
+                .flatMap(Page::streamInodes);
+    }
+
+    private Page getWritablePage(long id) {
+        long number = id >>> PAGE_SHIFT;
+        Page page = pages.get(number);
+        if (page != null && page.createdAtSnapshotCount == snapshotCount) {
+            return page;
+        }
+        Page copy = new Page(number, snapshotCount);
+        if (page != null) {
+            System.arraycopy(page.inodes, 0, copy.inodes, 0, PAGE_SIZE);
+            copy.inodeCount = page.inodeCount;
+        }
+        pages.put(number, copy);
+        return copy;
+    }
+
+    private static int getSlot(long id) {
+        return (int) id & (PAGE_SIZE - 1);
+    }
+
+    private static final class Page {
+        final long number;
+        final long createdAtSnapshotCount;
+        final @Nullable Inode[] inodes = new Inode[PAGE_SIZE];
+        int inodeCount;
+
+        Page(long number, long createdAtSnapshotCount) {
+            this.number = number;
+            this.createdAtSnapshotCount = createdAtSnapshotCount;
+        }
+
+        Stream<Inode> streamInodes() {
+            return Arrays.stream(inodes).filter(Objects::nonNull);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.ImmutableList;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CreateFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of an open file.
+ *
+ * @param sessionId the holder, or {@link #NO_SESSION_ID} while the file is in recovery
+ * @param openChunks the index, pipeline id and members of each open chunk, in index order
+ * @param publication the create request of a file that is published on close
+ */
+public record Lease(
+        long sessionId,
+        ImmutableList<AddChunk> openChunks,
+        @Nullable CreateFile publication) {
+    public static final long NO_SESSION_ID = 0;
+
+    public boolean isRevoked() {
+        return sessionId == NO_SESSION_ID;
+    }
+
+    Lease withOpenChunks(ImmutableList<AddChunk> chunks) {
+        return new Lease(sessionId, chunks, publication);
+    }
+}

@@ -1,0 +1,248 @@
+package io.leasefs.metadata.namespace;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.IdCounters;
+import io.leasefs.metadata.wire.ImageBlock;
+import io.leasefs.metadata.wire.ImageHeader;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EditResult;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SessionGrant;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the log determines. Applying an entry reads no clock or setting and performs no I/O, so every
+ * member reaches the same state. An edit whose preconditions fail yields a failure and never an exception.
+ */
+public final class MetadataState {
+    public static final int LOG_FORMAT_VERSION = 1;
+
+    private static final MetadataResponse SUCCESS = MetadataResponse.getDefaultInstance();
+    private static final MetadataResponse EMPTY_EDIT_RESULT = createResponse(EditResult.newBuilder());
+
+    private final OpenFileIndex openFiles = new OpenFileIndex();
+    private final List<StateListener> listeners = new ArrayList<>(List.of(openFiles));
+    private final SessionTable sessions = new SessionTable();
+    private final IdAllocator idAllocator;
+    private final Namespace namespace;
+    private final FileEditor fileEditor;
+    private final ChunkServerTable chunkServers;
+    private long appliedIndex;
+
+    /** Starts to load an image. {@link #loadBlock} and {@link #finishLoading} complete the state. */
+    public MetadataState(ImageHeader header) {
+        var broadcaster = new Broadcaster(listeners);
+        appliedIndex = header.getAppliedIndex();
+        idAllocator = new IdAllocator(header.getIdCounters());
+        namespace = new Namespace(idAllocator, broadcaster);
+        fileEditor = new FileEditor(namespace, idAllocator);
+        chunkServers = new ChunkServerTable(broadcaster);
+        header.getServersList().forEach(chunkServers::putServer);
+    }
+
+    /** Returns the state before the first entry: an empty root directory. */
+    public static MetadataState createEmpty() {
+        var state = new MetadataState(ImageHeader.newBuilder()
+                .setIdCounters(IdCounters.newBuilder()
+                        .setNextInodeId(Inode.ROOT_ID + 1)
+                        .setNextSessionId(1))
+                .build());
+        state.namespace.loadInode(new DirectoryInode(Inode.ROOT_ID, Inode.NO_PARENT_ID, "", 0));
+        return state;
+    }
+
+    public void loadBlock(ImageBlock block) {
+        block.getSessionsList().forEach(sessions::loadSession);
+        block.getInodesList().forEach(record -> namespace.loadInode(InodeCodec.decodeInode(record)));
+    }
+
+    public void finishLoading() {
+        checkArgument(namespace.getInode(Inode.ROOT_ID) instanceof DirectoryInode, "the root is not a directory");
+        namespace.rebuildIndexes();
+    }
+
+    public StateSnapshot takeSnapshot() {
+        ImageHeader header = ImageHeader.newBuilder()
+                .setAppliedIndex(appliedIndex)
+                .setIdCounters(idAllocator.encodeCounters())
+                .addAllServers(chunkServers.getServers())
+                .build();
+        return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());
+    }
+
+    /** Adds a listener for later changes. What exists already is not reported. */
+    public void addListener(StateListener listener) {
+        listeners.add(listener);
+    }
+
+    /** Returns the index of the last applied entry. While an entry is applied, it is that entry's index. */
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public Namespace getNamespace() {
+        return namespace;
+    }
+
+    public FileEditor getFileEditor() {
+        return fileEditor;
+    }
+
+    public OpenFileIndex getOpenFiles() {
+        return openFiles;
+    }
+
+    public SessionTable getSessions() {
+        return sessions;
+    }
+
+    public ChunkServerTable getChunkServers() {
+        return chunkServers;
+    }
+
+    public IdAllocator getIdAllocator() {
+        return idAllocator;
+    }
+
+    /**
+     * Applies a committed entry and returns one response per edit.
+     *
+     * @throws IOException if a later release wrote the entry
+     */
+    public List<MetadataResponse> applyEntry(long index, LogEntry entry) throws IOException {
+        if (entry.getFormatVersion() != LOG_FORMAT_VERSION) {
+            throw new IOException("log entry %d has format version %d, expected %d"
+                    .formatted(index, entry.getFormatVersion(), LOG_FORMAT_VERSION));
+        }
+        appliedIndex = index;
+        var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
+        for (Edit edit : entry.getEditsList()) {
+            try {
+                responses.add(applyEdit(edit, entry.getTimeMillis()));
+            } catch (LeaseFsException error) {
+                responses.add(createResponse(error));
+            }
+        }
+        return responses;
+    }
+
+    private MetadataResponse applyEdit(Edit edit, long timeMillis) throws IOException {
+        switch (edit.getOperationCase()) {
+            case CLIENT_EDIT -> {
+                return sessions.applyOnce(edit.getClientEdit(), () -> {
+                    try {
+                        return applyClientEdit(edit.getClientEdit(), timeMillis);
+                    } catch (LeaseFsException error) {
+                        return createResponse(error);
+                    }
+                });
+            }
+            case OPEN_SESSION -> {
+                long sessionId = idAllocator.allocateSessionId();
+                sessions.openSession(sessionId);
+                return MetadataResponse.newBuilder()
+                        .setSession(SessionGrant.newBuilder().setSessionId(sessionId))
+                        .build();
+            }
+            case END_SESSION_ID -> endSession(edit.getEndSessionId());
+            case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
+            case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
+            case REGISTER_SERVER -> chunkServers.putServer(edit.getRegisterServer());
+            case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
+            case REMOVE_STORAGE_ID -> chunkServers.removeServer(edit.getRemoveStorageId());
+            case RAISE_GENERATION -> {
+                if (idAllocator.raiseGeneration(edit.getRaiseGeneration())) {
+                    for (long sessionId : sessions.listSessionIds()) {
+                        endSession(sessionId);
+                    }
+                }
+            }
+            case OPERATION_NOT_SET ->
+                throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
+        }
+        return SUCCESS;
+    }
+
+    private MetadataResponse applyClientEdit(EditRequest request, long timeMillis) throws LeaseFsException {
+        long sessionId = request.getSessionId();
+        switch (request.getOperationCase()) {
+            case CREATE -> {
+                return createResponse(EditResult.newBuilder()
+                        .setLease(fileEditor.createFile(sessionId, request.getCreate(), timeMillis)));
+            }
+            case APPEND_PATH -> {
+                return createResponse(EditResult.newBuilder()
+                        .setLease(fileEditor.appendFile(sessionId, FilePath.parse(request.getAppendPath()))));
+            }
+            case RECOVER_PATH -> {
+                return createResponse(EditResult.newBuilder()
+                        .setRecovery(fileEditor.startRecovery(FilePath.parse(request.getRecoverPath()))));
+            }
+            case MAKE_DIRECTORY ->
+                namespace.makeDirectory(
+                        FilePath.parse(request.getMakeDirectory().getPath()),
+                        request.getMakeDirectory().getCreateParents(),
+                        timeMillis);
+            case RENAME ->
+                namespace.renamePath(
+                        FilePath.parse(request.getRename().getSourcePath()),
+                        FilePath.parse(request.getRename().getTargetPath()),
+                        request.getRename().getOverwrite(),
+                        timeMillis);
+            case DELETE ->
+                namespace.deletePath(
+                        FilePath.parse(request.getDelete().getPath()),
+                        request.getDelete().getRecursive(),
+                        timeMillis);
+            case ADD_CHUNK -> fileEditor.addChunk(sessionId, request.getAddChunk());
+            case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
+            case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);
+            case ABANDON -> fileEditor.abandonLease(sessionId, request.getAbandon());
+            case OPERATION_NOT_SET ->
+                throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
+        }
+        return EMPTY_EDIT_RESULT;
+    }
+
+    private void endSession(long sessionId) {
+        if (sessions.endSession(sessionId)) {
+            for (long fileId : openFiles.listFileIds(sessionId)) {
+                fileEditor.revokeLease(fileId);
+            }
+        }
+    }
+
+    private static MetadataResponse createResponse(EditResult.Builder result) {
+        return MetadataResponse.newBuilder().setEditResult(result).build();
+    }
+
+    private static MetadataResponse createResponse(LeaseFsException error) {
+        return MetadataResponse.newBuilder().setFailure(error.getFailure()).build();
+    }
+
+    private record Broadcaster(List<StateListener> listeners) implements StateListener {
+        @Override
+        public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+            for (StateListener listener : listeners) {
+                listener.onFileChanged(before, after);
+            }
+        }
+
+        @Override
+        public void onServerChanged(@Nullable ChunkServerRecord before, @Nullable ChunkServerRecord after) {
+            for (StateListener listener : listeners) {
+                listener.onServerChanged(before, after);
+            }
+        }
+    }
+}

@@ -1,0 +1,313 @@
+package io.leasefs.metadata.namespace;
+
+import static io.leasefs.protocol.wire.ErrorCode.ALREADY_EXISTS;
+import static io.leasefs.protocol.wire.ErrorCode.DIRECTORY_NOT_EMPTY;
+import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static io.leasefs.protocol.wire.ErrorCode.IS_DIRECTORY;
+import static io.leasefs.protocol.wire.ErrorCode.NOT_DIRECTORY;
+import static io.leasefs.protocol.wire.ErrorCode.NOT_FOUND;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CreateFile;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory tree. Every operation checks all of its preconditions before its first change, and costs time in
+ * proportion to its path: a recursive delete only detaches the tree, which {@link #reclaimInodes} removes in steps.
+ */
+public final class Namespace {
+    /** A delete reclaims this many inodes at once, so that a small tree needs no further edit. */
+    private static final int INLINE_RECLAIM_COUNT = 64;
+
+    private final InodeTable inodes = new InodeTable();
+    private final LongAVLTreeSet detachedDirectoryIds = new LongAVLTreeSet();
+    private final IdAllocator idAllocator;
+    private final StateListener listener;
+    private long fileCount;
+
+    Namespace(IdAllocator idAllocator, StateListener listener) {
+        this.idAllocator = idAllocator;
+        this.listener = listener;
+    }
+
+    /** Returns the file with this id, which may be in a tree that awaits reclaiming, or null. Thread-safe. */
+    public @Nullable FileInode findFile(long fileId) {
+        return inodes.findInode(fileId) instanceof FileInode file ? file : null;
+    }
+
+    /**
+     * Starts a scan that any thread may continue while edits go on. A file that exists throughout is returned once,
+     * in a state that may be outdated by then.
+     */
+    public Iterator<FileInode> iterateFiles() {
+        return Iterators.filter(inodes.iterateInodes(), FileInode.class);
+    }
+
+    /** Returns the file with this id, or null if it is deleted, with a tree or by itself. */
+    public @Nullable FileInode findLiveFile(long fileId) {
+        FileInode file = findFile(fileId);
+        if (file == null || detachedDirectoryIds.isEmpty()) {
+            return file;
+        }
+        Inode ancestor = file;
+        while (ancestor.parentId() > 0) {
+            ancestor = getInode(ancestor.parentId());
+        }
+        return ancestor.parentId() == Inode.DETACHED_PARENT_ID ? null : file;
+    }
+
+    /** Returns an inode that is known to exist, such as a child of a directory. */
+    public Inode getInode(long id) {
+        return requireNonNull(inodes.findInode(id));
+    }
+
+    public Inode resolvePath(FilePath path) throws LeaseFsException {
+        Inode inode = getInode(Inode.ROOT_ID);
+        for (String name : path.names()) {
+            inode = inode instanceof DirectoryInode directory ? findChild(directory, name) : null;
+            if (inode == null) {
+                throw LeaseFsException.create(NOT_FOUND, "%s does not exist", path);
+            }
+        }
+        return inode;
+    }
+
+    public FileInode resolveFile(FilePath path) throws LeaseFsException {
+        if (resolvePath(path) instanceof FileInode file) {
+            return file;
+        }
+        throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
+    }
+
+    /** Returns the path of an inode for messages, or a description if it has no path. */
+    public String describeInode(Inode inode) {
+        var names = new ArrayDeque<String>();
+        Inode ancestor = inode;
+        while (ancestor.parentId() > 0) {
+            names.addFirst(ancestor.name());
+            ancestor = getInode(ancestor.parentId());
+        }
+        return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
+    }
+
+    public long getFileCount() {
+        return fileCount;
+    }
+
+    public boolean hasUnreclaimedInodes() {
+        return !detachedDirectoryIds.isEmpty();
+    }
+
+    /** Returns a source of all inodes as of now, in id order, which any thread may use while edits go on. */
+    public Supplier<Stream<Inode>> takeSnapshot() {
+        return inodes.takeSnapshot();
+    }
+
+    void makeDirectory(FilePath path, boolean createParents, long timeMillis) throws LeaseFsException {
+        Inode existing = findTarget(path, createParents);
+        if (existing == null) {
+            createDirectories(path, timeMillis);
+        } else if (!createParents || existing instanceof FileInode) {
+            throw createAlreadyExists(path);
+        }
+    }
+
+    /** Checks that {@link #linkFile} would succeed now, and returns the file that it would overwrite. */
+    @Nullable
+    FileInode checkCreatable(FilePath path, CreateFile request) throws LeaseFsException {
+        Inode existing = findTarget(path, request.getCreateParents());
+        if (existing != null && !request.getOverwrite()) {
+            throw createAlreadyExists(path);
+        }
+        if (existing instanceof DirectoryInode) {
+            throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
+        }
+        return (FileInode) existing;
+    }
+
+    /** Stores {@code file}, which has no parent, under the path of {@code request}. */
+    void linkFile(FileInode file, CreateFile request, long timeMillis) throws LeaseFsException {
+        FilePath path = FilePath.parse(request.getPath());
+        FileInode overwrittenFile = checkCreatable(path, request);
+        if (overwrittenFile != null) {
+            removeFile(overwrittenFile);
+        }
+        long parentId = createDirectories(getParentPath(path), timeMillis);
+        addChild(parentId, path.getName(), file.id(), timeMillis);
+        putFile(file.withLink(parentId, path.getName()));
+    }
+
+    /** Stores a new file, or a new state of a file. */
+    void putFile(FileInode file) {
+        FileInode before = findFile(file.id());
+        if (before == null) {
+            fileCount++;
+        }
+        inodes.putInode(file);
+        listener.onFileChanged(before, file);
+    }
+
+    /** Removes a file. The caller removes or replaces its directory entry, if it has one. */
+    void removeFile(FileInode file) {
+        fileCount--;
+        inodes.removeInode(file.id());
+        listener.onFileChanged(file, null);
+    }
+
+    void renamePath(FilePath sourcePath, FilePath targetPath, boolean overwrite, long timeMillis)
+            throws LeaseFsException {
+        Inode source = resolvePath(sourcePath);
+        if (sourcePath.equals(targetPath)) {
+            return;
+        }
+        if (source instanceof DirectoryInode && targetPath.startsWith(sourcePath)) {
+            throw LeaseFsException.create(INVALID_ARGUMENT, "cannot move %s into itself, %s", sourcePath, targetPath);
+        }
+        Inode target = findTarget(targetPath, false);
+        if (target != null) {
+            if (!overwrite) {
+                throw createAlreadyExists(targetPath);
+            }
+            if (source instanceof FileInode && target instanceof DirectoryInode) {
+                throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", targetPath);
+            }
+            if (source instanceof DirectoryInode && target instanceof FileInode) {
+                throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
+            }
+            deletePath(targetPath, false, timeMillis);
+        }
+        long parentId = resolvePath(getParentPath(targetPath)).id();
+        removeChild(source, timeMillis);
+        addChild(parentId, targetPath.getName(), source.id(), timeMillis);
+        inodes.putInode(source.withLink(parentId, targetPath.getName()));
+    }
+
+    void deletePath(FilePath path, boolean recursive, long timeMillis) throws LeaseFsException {
+        Inode inode = resolvePath(path);
+        if (!recursive
+                && inode instanceof DirectoryInode directory
+                && !directory.childIds().isEmpty()) {
+            throw LeaseFsException.create(DIRECTORY_NOT_EMPTY, "directory %s is not empty", path);
+        }
+        if (path.isRoot()) {
+            throw LeaseFsException.create(INVALID_ARGUMENT, "the root directory cannot be deleted");
+        }
+        removeChild(inode, timeMillis);
+        discardInode(inode);
+        reclaimInodes(INLINE_RECLAIM_COUNT);
+    }
+
+    /** Takes up to {@code stepCount} steps, each of which removes one inode of a deleted tree or detaches one. */
+    void reclaimInodes(int stepCount) {
+        for (int step = 0; step < stepCount && hasUnreclaimedInodes(); step++) {
+            DirectoryInode directory = getDirectory(detachedDirectoryIds.firstLong());
+            if (directory.childIds().isEmpty()) {
+                detachedDirectoryIds.remove(directory.id());
+                inodes.removeInode(directory.id());
+            } else {
+                discardInode(getInode(
+                        directory.childIds().removeLong(directory.childIds().firstKey())));
+            }
+        }
+    }
+
+    /** Adds an inode from an image. {@link #rebuildIndexes} must follow the last one. */
+    void loadInode(Inode inode) {
+        switch (inode) {
+            case FileInode file -> putFile(file);
+            case DirectoryInode directory -> inodes.putInode(directory);
+        }
+    }
+
+    void rebuildIndexes() {
+        inodes.iterateInodes().forEachRemaining(inode -> {
+            if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
+                detachedDirectoryIds.add(inode.id());
+            } else if (inode.parentId() != Inode.NO_PARENT_ID) {
+                getDirectory(inode.parentId()).childIds().put(inode.name(), inode.id());
+            }
+        });
+    }
+
+    private void discardInode(Inode inode) {
+        switch (inode) {
+            case FileInode file -> removeFile(file);
+            case DirectoryInode directory -> {
+                inodes.putInode(directory.withLink(Inode.DETACHED_PARENT_ID, ""));
+                detachedDirectoryIds.add(directory.id());
+            }
+        }
+    }
+
+    /** Returns the inode at a path that is about to be created, or null if the path is free. */
+    private @Nullable Inode findTarget(FilePath path, boolean mayLackParents) throws LeaseFsException {
+        Inode inode = getInode(Inode.ROOT_ID);
+        int nameCount = path.names().size();
+        for (int depth = 0; depth < nameCount; depth++) {
+            if (!(inode instanceof DirectoryInode directory)) {
+                throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", path.getPrefix(depth));
+            }
+            inode = findChild(directory, path.names().get(depth));
+            if (inode == null) {
+                if (depth + 1 < nameCount && !mayLackParents) {
+                    throw LeaseFsException.create(NOT_FOUND, "directory %s does not exist", path.getPrefix(depth + 1));
+                }
+                return null;
+            }
+        }
+        return inode;
+    }
+
+    /** Creates the missing directories of a path that has no file among its components, and returns the last id. */
+    private long createDirectories(FilePath path, long timeMillis) {
+        long directoryId = Inode.ROOT_ID;
+        for (String name : path.names()) {
+            long childId = getDirectory(directoryId).childIds().getLong(name);
+            if (childId == 0) {
+                childId = idAllocator.allocateInodeId();
+                inodes.putInode(new DirectoryInode(childId, directoryId, name, timeMillis));
+                addChild(directoryId, name, childId, timeMillis);
+            }
+            directoryId = childId;
+        }
+        return directoryId;
+    }
+
+    private void addChild(long parentId, String name, long childId, long timeMillis) {
+        touchDirectory(parentId, timeMillis).childIds().put(name, childId);
+    }
+
+    private void removeChild(Inode child, long timeMillis) {
+        touchDirectory(child.parentId(), timeMillis).childIds().removeLong(child.name());
+    }
+
+    private DirectoryInode touchDirectory(long id, long timeMillis) {
+        DirectoryInode directory = getDirectory(id).withModificationTime(timeMillis);
+        inodes.putInode(directory);
+        return directory;
+    }
+
+    private @Nullable Inode findChild(DirectoryInode directory, String name) {
+        return inodes.findInode(directory.childIds().getLong(name));
+    }
+
+    private DirectoryInode getDirectory(long id) {
+        return (DirectoryInode) getInode(id);
+    }
+
+    private static FilePath getParentPath(FilePath path) {
+        return path.getPrefix(path.names().size() - 1);
+    }
+
+    private static LeaseFsException createAlreadyExists(FilePath path) {
+        return LeaseFsException.create(ALREADY_EXISTS, "%s already exists", path);
+    }
+}

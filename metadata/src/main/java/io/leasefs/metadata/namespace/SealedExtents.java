@@ -1,0 +1,138 @@
+package io.leasefs.metadata.namespace;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.metadata.wire.FileRecord;
+import java.util.Arrays;
+
+/**
+ * The contiguous extents and the versions of a file's sealed chunks, at 8 bytes per chunk. Immutable.
+ *
+ * <p>It stores chunks up to the last nonempty one; a higher index reads as empty. Successive versions of one file
+ * share {@code endOffsets}: an append writes only beyond {@code count}, which no older version reads, so it takes
+ * amortized constant time and never disturbs a snapshot.
+ */
+public final class SealedExtents {
+    static final SealedExtents EMPTY = new SealedExtents(new long[0], 0, new long[0]);
+
+    private final long[] endOffsets;
+    private final int count;
+
+    /** Pairs of a first chunk index and the version that holds from that index on. */
+    private final long[] versionRuns;
+
+    private SealedExtents(long[] endOffsets, int count, long[] versionRuns) {
+        this.endOffsets = endOffsets;
+        this.count = count;
+        this.versionRuns = versionRuns;
+    }
+
+    /** Returns the index after the last nonempty chunk. */
+    public int getCount() {
+        return count;
+    }
+
+    /** Returns the end of the last extent. */
+    public long getLength() {
+        return getStartOffset(count);
+    }
+
+    public long getStartOffset(int chunkIndex) {
+        return getEndOffset(chunkIndex - 1);
+    }
+
+    public long getEndOffset(int chunkIndex) {
+        int storedIndex = Math.min(chunkIndex, count - 1);
+        return storedIndex < 0 ? 0 : endOffsets[storedIndex];
+    }
+
+    public boolean isEmpty(int chunkIndex) {
+        return getStartOffset(chunkIndex) == getEndOffset(chunkIndex);
+    }
+
+    /** Returns the version of a nonempty chunk. For an empty chunk the result has no meaning. */
+    public long getVersion(int chunkIndex) {
+        int lowRun = 0;
+        int highRun = versionRuns.length / 2;
+        while (lowRun < highRun) {
+            int middleRun = (lowRun + highRun) >>> 1;
+            if (versionRuns[2 * middleRun] <= chunkIndex) {
+                lowRun = middleRun + 1;
+            } else {
+                highRun = middleRun;
+            }
+        }
+        return lowRun == 0 ? 0 : versionRuns[2 * lowRun - 1];
+    }
+
+    /** Returns the index of the chunk that contains {@code offset}, or {@link #getCount} if none does. */
+    public int findChunk(long offset) {
+        int lowIndex = 0;
+        int highIndex = count;
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex) >>> 1;
+            if (endOffsets[middleIndex] <= offset) {
+                lowIndex = middleIndex + 1;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        return lowIndex;
+    }
+
+    /** Adds a nonempty chunk at or after {@link #getCount}. The chunks before it that are not stored are empty. */
+    SealedExtents appendChunk(int chunkIndex, long endOffset, long version) {
+        long[] offsets = chunkIndex < endOffsets.length
+                ? endOffsets
+                : Arrays.copyOf(endOffsets, chunkIndex + 1 + chunkIndex / 2);
+        Arrays.fill(offsets, count, chunkIndex, getLength());
+        offsets[chunkIndex] = endOffset;
+        long[] runs = versionRuns;
+        if (getVersion(chunkIndex) != version) {
+            runs = Arrays.copyOf(runs, runs.length + 2);
+            runs[runs.length - 2] = chunkIndex;
+            runs[runs.length - 1] = version;
+        }
+        return new SealedExtents(offsets, chunkIndex + 1, runs);
+    }
+
+    /** Returns the first {@code length} bytes of the extents, without spare capacity. */
+    SealedExtents truncateTo(long length) {
+        if (length == 0) {
+            return EMPTY;
+        }
+        int keptCount = findChunk(length - 1) + 1;
+        long[] offsets = Arrays.copyOf(endOffsets, keptCount);
+        offsets[keptCount - 1] = length;
+        int keptRunLength = versionRuns.length;
+        while (keptRunLength > 0 && versionRuns[keptRunLength - 2] >= keptCount) {
+            keptRunLength -= 2;
+        }
+        return new SealedExtents(offsets, keptCount, Arrays.copyOf(versionRuns, keptRunLength));
+    }
+
+    void encodeInto(FileRecord.Builder record) {
+        for (int chunkIndex = 0; chunkIndex < count; chunkIndex++) {
+            record.addExtentLengths((int) (endOffsets[chunkIndex] - getStartOffset(chunkIndex)));
+        }
+        for (long value : versionRuns) {
+            record.addVersionRuns(value);
+        }
+    }
+
+    static SealedExtents decodeFrom(FileRecord record) {
+        checkArgument(record.getVersionRunsCount() % 2 == 0, "version_runs has an odd length");
+        if (record.getExtentLengthsCount() == 0) {
+            return EMPTY;
+        }
+        long[] offsets = new long[record.getExtentLengthsCount()];
+        long endOffset = 0;
+        for (int chunkIndex = 0; chunkIndex < offsets.length; chunkIndex++) {
+            endOffset += Integer.toUnsignedLong(record.getExtentLengths(chunkIndex));
+            offsets[chunkIndex] = endOffset;
+        }
+        long[] runs = new long[record.getVersionRunsCount()];
+        Arrays.setAll(runs, record::getVersionRuns);
+        return new SealedExtents(offsets, offsets.length, runs);
+    }
+}

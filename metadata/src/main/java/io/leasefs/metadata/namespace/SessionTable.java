@@ -1,0 +1,126 @@
+package io.leasefs.metadata.namespace;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.metadata.wire.SessionRecord;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The open sessions, each with the responses to the edits that its client may still retry. */
+public final class SessionTable {
+    private final Long2ObjectAVLTreeMap<Session> sessions = new Long2ObjectAVLTreeMap<>();
+
+    SessionTable() {}
+
+    public int getSessionCount() {
+        return sessions.size();
+    }
+
+    public boolean hasSession(long sessionId) {
+        return sessions.containsKey(sessionId);
+    }
+
+    public long[] listSessionIds() {
+        return sessions.keySet().toLongArray();
+    }
+
+    /** Throws {@code SESSION_EXPIRED} unless the session is open. */
+    public void checkSession(long sessionId) throws LeaseFsException {
+        if (!hasSession(sessionId)) {
+            throw LeaseFsException.create(ErrorCode.SESSION_EXPIRED, "session %d has expired", sessionId);
+        }
+    }
+
+    void openSession(long sessionId) {
+        sessions.put(sessionId, new Session());
+    }
+
+    /** Returns whether the session was open. */
+    boolean endSession(long sessionId) {
+        return sessions.remove(sessionId) != null;
+    }
+
+    /** Returns the recorded response to {@code request}, or runs {@code edit} and records its response. */
+    MetadataResponse applyOnce(EditRequest request, Supplier<MetadataResponse> edit) throws LeaseFsException {
+        checkSession(request.getSessionId());
+        long requestId = request.getRequestId();
+        long lowestPendingId = request.getLowestPendingRequestId();
+        if (lowestPendingId < 0
+                || requestId < lowestPendingId
+                || requestId - lowestPendingId >= Protocols.MAX_PENDING_EDITS) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "request_id %d is not among the %d ids from lowest_pending_request_id %d",
+                    requestId,
+                    Protocols.MAX_PENDING_EDITS,
+                    lowestPendingId);
+        }
+        Session session = sessions.get(request.getSessionId());
+        if (requestId < session.lowestPendingRequestId) {
+            throw LeaseFsException.create(
+                    ErrorCode.OUTCOME_UNKNOWN, "the result of request %d is no longer recorded", requestId);
+        }
+        MetadataResponse response = session.responses.get(requestId);
+        if (response == null) {
+            response = edit.get();
+            session.recordResponse(requestId, response, lowestPendingId);
+        }
+        return response;
+    }
+
+    /** Costs time only for the sessions that made an edit since the previous call. */
+    List<SessionRecord> encodeSessions() {
+        return sessions.long2ObjectEntrySet().stream()
+                .map(entry -> entry.getValue().encodeSession(entry.getLongKey()))
+                .toList();
+    }
+
+    void loadSession(SessionRecord record) {
+        checkArgument(
+                record.getRequestIdsCount() == record.getResponsesCount(),
+                "session %s has columns of different lengths",
+                record.getSessionId());
+        var session = new Session();
+        session.lowestPendingRequestId = record.getLowestPendingRequestId();
+        for (int index = 0; index < record.getRequestIdsCount(); index++) {
+            session.responses.put(record.getRequestIds(index), record.getResponses(index));
+        }
+        sessions.put(record.getSessionId(), session);
+    }
+
+    private static final class Session {
+        final Long2ObjectAVLTreeMap<MetadataResponse> responses = new Long2ObjectAVLTreeMap<>();
+        long lowestPendingRequestId;
+
+        @Nullable
+        SessionRecord cachedRecord;
+
+        void recordResponse(long requestId, MetadataResponse response, long lowestPendingId) {
+            cachedRecord = null;
+            responses.put(requestId, response);
+            lowestPendingRequestId = Math.max(lowestPendingRequestId, lowestPendingId);
+            while (responses.firstLongKey() < lowestPendingRequestId) {
+                responses.remove(responses.firstLongKey());
+            }
+        }
+
+        SessionRecord encodeSession(long sessionId) {
+            if (cachedRecord == null) {
+                cachedRecord = SessionRecord.newBuilder()
+                        .setSessionId(sessionId)
+                        .setLowestPendingRequestId(lowestPendingRequestId)
+                        .addAllRequestIds(responses.keySet())
+                        .addAllResponses(responses.values())
+                        .build();
+            }
+            return cachedRecord;
+        }
+    }
+}

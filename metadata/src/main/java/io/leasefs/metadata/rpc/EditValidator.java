@@ -1,0 +1,43 @@
+package io.leasefs.metadata.rpc;
+
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import java.util.List;
+
+/** Refuses the edits that are invalid in every state, so that they never reach the log. */
+final class EditValidator {
+    /** Above two paths of the greatest length, and above a seal for every open chunk. */
+    private static final int MAX_EDIT_BYTES = 16 << 10;
+
+    private EditValidator() {}
+
+    static void validateEdit(EditRequest request) throws LeaseFsException {
+        for (String path : listPaths(request)) {
+            FilePath.parse(path);
+        }
+        if (request.getSerializedSize() > MAX_EDIT_BYTES) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the edit has %d bytes, and the limit is %d",
+                    request.getSerializedSize(),
+                    MAX_EDIT_BYTES);
+        }
+    }
+
+    private static List<String> listPaths(EditRequest request) throws LeaseFsException {
+        return switch (request.getOperationCase()) {
+            case MAKE_DIRECTORY -> List.of(request.getMakeDirectory().getPath());
+            case CREATE -> List.of(request.getCreate().getPath());
+            case APPEND_PATH -> List.of(request.getAppendPath());
+            case RENAME ->
+                List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
+            case DELETE -> List.of(request.getDelete().getPath());
+            case RECOVER_PATH -> List.of(request.getRecoverPath());
+            case ADD_CHUNK, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
+            case OPERATION_NOT_SET ->
+                throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
+        };
+    }
+}

@@ -1,0 +1,125 @@
+package io.leasefs.metadata.rpc;
+
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.lease.LeaseClock;
+import io.leasefs.metadata.lease.SessionMonitor;
+import io.leasefs.metadata.log.EditBatcher;
+import io.leasefs.metadata.log.EditLog;
+import io.leasefs.metadata.log.ReadBatcher;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.storage.LeaderContext;
+import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The unlogged state and the periodic duties of one term of leadership. All of it is dropped when the term ends. */
+public final class Leader implements LeaderContext {
+    private static final Edit RECLAIM_EDIT =
+            Edit.newBuilder().setReclaimInodeCount(512).build();
+
+    private final long term;
+    private final MetadataState state;
+    private final StorageManager storage;
+    private final EditBatcher editBatcher;
+    private final ReadBatcher readBatcher;
+    private final LeaseClock leaseClock;
+    private final SessionMonitor sessionMonitor;
+    private final RequestHandler requestHandler;
+    private boolean isReclaimInFlight;
+
+    public Leader(
+            long term,
+            EventLoop loop,
+            EditLog editLog,
+            MetadataSettings settings,
+            MetadataState state,
+            StorageManager storage) {
+        this.term = term;
+        this.state = state;
+        this.storage = storage;
+        editBatcher = new EditBatcher(loop, editLog, term);
+        readBatcher = new ReadBatcher(loop, editLog);
+        leaseClock = new LeaseClock(loop, readBatcher);
+        sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
+        requestHandler = new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor);
+    }
+
+    public void start() {
+        storage.onLeaderStart(this);
+        leaseClock.start(this::runPeriodicDuties);
+    }
+
+    public void stop() {
+        storage.onLeaderStop();
+        leaseClock.stop();
+        editBatcher.close();
+        readBatcher.close();
+    }
+
+    public void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
+        requestHandler.handleRequest(request, callback);
+    }
+
+    public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
+        // A session must get its deadline here: its proposal may have been reported as failed and still commit.
+        for (MetadataResponse response : responses) {
+            if (response.hasSession()) {
+                sessionMonitor.renewSession(response.getSession().getSessionId());
+            }
+        }
+        editBatcher.onEntryApplied(entry, responses);
+        reclaimInodes();
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public long getLeaseClockNanos() {
+        return leaseClock.getNanos();
+    }
+
+    @Override
+    public void proposeEdit(Edit edit, Consumer<MetadataResponse> callback) {
+        editBatcher.proposeEdit(edit, callback);
+    }
+
+    @Override
+    public void awaitReadBarrier(Consumer<Boolean> callback) {
+        readBatcher.awaitReadBarrier(callback);
+    }
+
+    @Override
+    public void renewLease(long fileId, long epoch) {
+        FileInode file = state.getNamespace().findFile(fileId);
+        if (file != null && file.epoch() == epoch && file.lease() != null) {
+            sessionMonitor.renewSession(file.lease().sessionId());
+        }
+    }
+
+    private void runPeriodicDuties() {
+        if (storage.findServiceRefusal() == null) {
+            sessionMonitor.expireSessions();
+            reclaimInodes();
+        } else {
+            sessionMonitor.renewAllSessions();
+        }
+        storage.onLeaseClockTick();
+    }
+
+    /** Keeps one reclaim edit in flight while deleted trees remain, so that other edits interleave with the steps. */
+    private void reclaimInodes() {
+        if (!isReclaimInFlight && state.getNamespace().hasUnreclaimedInodes()) {
+            isReclaimInFlight = true;
+            editBatcher.proposeEdit(RECLAIM_EDIT, _ -> isReclaimInFlight = false);
+        }
+    }
+}

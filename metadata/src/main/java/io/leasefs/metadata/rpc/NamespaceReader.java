@@ -1,0 +1,133 @@
+package io.leasefs.metadata.rpc;
+
+import io.leasefs.metadata.namespace.DirectoryInode;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Inode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ChunkList;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListChunks;
+import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.OpenChunk;
+import io.leasefs.protocol.wire.SealedChunk;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+
+/** Answers reads from the applied state, each in bounded time. The caller has passed a read barrier. */
+final class NamespaceReader {
+    private static final int MAX_PAGE_ENTRIES = 1000;
+    private static final int MAX_PAGE_CHUNKS = 512;
+
+    /** A page with health ends once it has examined this many chunks. */
+    private static final int MAX_HEALTH_CHUNKS = 20_000;
+
+    private final MetadataState state;
+    private final Namespace namespace;
+    private final StorageManager storage;
+    private final long chunkSizeBytes;
+
+    NamespaceReader(MetadataState state, StorageManager storage, long chunkSizeBytes) {
+        this.state = state;
+        this.namespace = state.getNamespace();
+        this.storage = storage;
+        this.chunkSizeBytes = chunkSizeBytes;
+    }
+
+    InodeStatus getStatus(String path) throws LeaseFsException {
+        return describeInode(namespace.resolvePath(FilePath.parse(path)), false);
+    }
+
+    DirectoryPage listDirectory(ListDirectory request) throws LeaseFsException {
+        Inode inode = namespace.resolvePath(FilePath.parse(request.getPath()));
+        DirectoryPage.Builder page = DirectoryPage.newBuilder();
+        if (!(inode instanceof DirectoryInode directory)) {
+            return page.addEntries(describeInode(inode, request.getIncludeHealth()))
+                    .build();
+        }
+        // No name contains U+0000, so this is the lowest string above start_after_name.
+        LongIterator childIds = directory
+                .childIds()
+                .tailMap(request.getStartAfterName() + '\0')
+                .values()
+                .iterator();
+        int maxEntryCount = limitPageSize(request.getMaxEntryCount(), MAX_PAGE_ENTRIES);
+        int examinedChunkCount = 0;
+        while (childIds.hasNext() && page.getEntriesCount() < maxEntryCount && examinedChunkCount < MAX_HEALTH_CHUNKS) {
+            InodeStatus entry = describeInode(namespace.getInode(childIds.nextLong()), request.getIncludeHealth());
+            page.addEntries(entry);
+            examinedChunkCount += entry.getHealth().getChunkCount();
+        }
+        return page.setIsDirectory(true).setHasMore(childIds.hasNext()).build();
+    }
+
+    ChunkList listChunks(ListChunks request) throws LeaseFsException {
+        FileInode file = request.hasFileId()
+                ? namespace.findLiveFile(request.getFileId())
+                : namespace.resolveFile(FilePath.parse(request.getPath()));
+        if (file == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", request.getFileId());
+        }
+        SealedExtents extents = file.extents();
+        ChunkList.Builder list =
+                ChunkList.newBuilder().setStatus(describeInode(file, false)).setSealedLength(extents.getLength());
+        int maxChunkCount = limitPageSize(request.getMaxChunkCount(), MAX_PAGE_CHUNKS);
+        long offset = Math.max(0, request.getOffset());
+        while (offset < extents.getLength() && list.getSealedChunksCount() < maxChunkCount) {
+            int chunkIndex = extents.findChunk(offset);
+            offset = extents.getEndOffset(chunkIndex);
+            list.addSealedChunks(SealedChunk.newBuilder()
+                    .setChunkIndex(chunkIndex)
+                    .setVersion(extents.getVersion(chunkIndex))
+                    .setStartOffset(extents.getStartOffset(chunkIndex))
+                    .setEndOffset(offset)
+                    .addAllLocations(storage.getLocations(file, chunkIndex)));
+        }
+        file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(chunk)));
+        return list.build();
+    }
+
+    private OpenChunk describeOpenChunk(AddChunk chunk) {
+        OpenChunk.Builder openChunk =
+                OpenChunk.newBuilder().setChunkIndex(chunk.getChunkIndex()).setPipelineId(chunk.getPipelineId());
+        for (long storageId : chunk.getMemberStorageIdsList()) {
+            ChunkServerRecord server = state.getChunkServers().findServer(storageId);
+            openChunk.addMembers(ServerEndpoint.newBuilder()
+                    .setStorageId(storageId)
+                    .setAddress(server == null ? "" : server.getAddress()));
+        }
+        return openChunk.build();
+    }
+
+    private InodeStatus describeInode(Inode inode, boolean includeHealth) {
+        InodeStatus.Builder status = InodeStatus.newBuilder()
+                .setInodeId(inode.id())
+                .setName(inode.name())
+                .setModificationTimeMillis(inode.modificationTimeMillis());
+        if (!(inode instanceof FileInode file)) {
+            return status.setIsDirectory(true).build();
+        }
+        if (includeHealth) {
+            status.setHealth(storage.computeHealth(file));
+        }
+        return status.setLength(file.flushPoint())
+                .setIsOpen(file.isOpen())
+                .setIsRecovering(file.isRecovering())
+                .setEpoch(file.epoch())
+                .setChunkCount(file.chunkCount())
+                .setChunkSizeBytes(chunkSizeBytes)
+                .build();
+    }
+
+    private static int limitPageSize(int requestedCount, int maxCount) {
+        return requestedCount <= 0 ? maxCount : Math.min(requestedCount, maxCount);
+    }
+}

@@ -1,0 +1,147 @@
+package io.leasefs.metadata.rpc;
+
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.lease.SessionMonitor;
+import io.leasefs.metadata.log.EditBatcher;
+import io.leasefs.metadata.log.ReadBatcher;
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.function.Consumer;
+
+/**
+ * Serves a leader's client requests. An edit is answered after it is applied. Everything else that depends on the
+ * state is answered after a read barrier, renewals and allocations too, so a deposed leader confirms nothing.
+ */
+final class RequestHandler {
+    private static final MetadataResponse UNCONFIRMED = Responses.wrapFailure(LeaseFsException.createFailure(
+            ErrorCode.NOT_LEADER, "this metadata server could not confirm with a quorum that it leads"));
+
+    private final MetadataSettings settings;
+    private final MetadataState state;
+    private final StorageManager storage;
+    private final EditBatcher editBatcher;
+    private final ReadBatcher readBatcher;
+    private final SessionMonitor sessionMonitor;
+    private final NamespaceReader reader;
+
+    RequestHandler(
+            MetadataSettings settings,
+            MetadataState state,
+            StorageManager storage,
+            EditBatcher editBatcher,
+            ReadBatcher readBatcher,
+            SessionMonitor sessionMonitor) {
+        this.settings = settings;
+        this.state = state;
+        this.storage = storage;
+        this.editBatcher = editBatcher;
+        this.readBatcher = readBatcher;
+        this.sessionMonitor = sessionMonitor;
+        this.reader = new NamespaceReader(state, storage, settings.chunkSizeBytes());
+    }
+
+    void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
+        Failure refusal = storage.findServiceRefusal();
+        if (refusal != null && !request.hasPing() && !request.hasAdmin()) {
+            callback.accept(Responses.wrapFailure(refusal));
+            return;
+        }
+        switch (request.getBodyCase()) {
+            case PING -> callback.accept(Responses.SUCCESS);
+            case EDIT -> proposeClientEdit(request.getEdit(), callback);
+            case OPEN_SESSION ->
+                editBatcher.proposeEdit(
+                        Edit.newBuilder()
+                                .setOpenSession(request.getOpenSession().getDefaultInstanceForType())
+                                .build(),
+                        response -> callback.accept(addSessionSettings(response)));
+            case CLOSE_SESSION_ID ->
+                editBatcher.proposeEdit(
+                        Edit.newBuilder()
+                                .setEndSessionId(request.getCloseSessionId())
+                                .build(),
+                        callback);
+            case RENEW_SESSION_ID -> {
+                sessionMonitor.renewSession(request.getRenewSessionId());
+                answerRead(callback, response -> {
+                    state.getSessions().checkSession(request.getRenewSessionId());
+                    return response;
+                });
+            }
+            case STAT_PATH ->
+                answerRead(callback, response -> response.setStatus(reader.getStatus(request.getStatPath())));
+            case LIST -> answerRead(callback, response -> response.setListing(reader.listDirectory(request.getList())));
+            case LIST_CHUNKS ->
+                answerRead(callback, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
+            case ALLOCATE ->
+                answerRead(callback, response -> {
+                    state.getFileEditor().getLeasedFile(request.getAllocate().getLease());
+                    return response.setPipeline(storage.allocatePipeline(request.getAllocate()));
+                });
+            case REPORT_BAD_REPLICA -> {
+                storage.reportBadReplica(request.getReportBadReplica());
+                callback.accept(Responses.SUCCESS);
+            }
+            case ADMIN -> runAfterBarrier(callback, () -> storage.runAdminCommand(request.getAdmin(), callback));
+            case GET_STATUS, BODY_NOT_SET ->
+                callback.accept(Responses.wrapFailure(
+                        LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
+        }
+    }
+
+    private void proposeClientEdit(EditRequest request, Consumer<MetadataResponse> callback) {
+        try {
+            EditValidator.validateEdit(request);
+        } catch (LeaseFsException error) {
+            callback.accept(Responses.wrapFailure(error.getFailure()));
+            return;
+        }
+        sessionMonitor.renewSession(request.getSessionId());
+        editBatcher.proposeEdit(Edit.newBuilder().setClientEdit(request).build(), callback);
+    }
+
+    private MetadataResponse addSessionSettings(MetadataResponse response) {
+        if (!response.hasSession()) {
+            return response;
+        }
+        return MetadataResponse.newBuilder()
+                .setSession(response.getSession().toBuilder()
+                        .setLeaseTimeoutMillis(settings.leaseTimeout().toMillis())
+                        .setChunkSizeBytes(settings.chunkSizeBytes()))
+                .build();
+    }
+
+    private void answerRead(Consumer<MetadataResponse> callback, Read read) {
+        runAfterBarrier(callback, () -> {
+            MetadataResponse response;
+            try {
+                response = read.fillResponse(MetadataResponse.newBuilder()).build();
+            } catch (LeaseFsException error) {
+                response = Responses.wrapFailure(error.getFailure());
+            }
+            callback.accept(response);
+        });
+    }
+
+    private void runAfterBarrier(Consumer<MetadataResponse> callback, Runnable action) {
+        readBatcher.awaitReadBarrier(isConfirmed -> {
+            if (isConfirmed) {
+                action.run();
+            } else {
+                callback.accept(UNCONFIRMED);
+            }
+        });
+    }
+
+    private interface Read {
+        MetadataResponse.Builder fillResponse(MetadataResponse.Builder response) throws LeaseFsException;
+    }
+}
