@@ -1,0 +1,63 @@
+package io.leasefs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.LogEntry;
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MetadataStateTest {
+    static LongStream listSeeds() {
+        return LongStream.range(0, 30);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void givesSameResponsesToArbitraryEditsAfterRestartsFromImages(long seed) throws IOException {
+        var driver = new StateDriver();
+        var restartedDriver = new StateDriver();
+        var edits = new RandomEdits(seed, driver);
+        for (int step = 0; step < 2000; step++) {
+            Edit.Builder edit = edits.generateEdit();
+            assertThat(restartedDriver.applyEdit(edit)).isEqualTo(driver.applyEdit(edit));
+            if (step % 17 == 0) {
+                restartedDriver.reloadState();
+            }
+            driver.getState().getNamespace().iterateFiles().forEachRemaining(file -> {
+                if (!file.isOpen()) {
+                    assertThat(file.extents().getLength()).isEqualTo(file.flushPoint());
+                }
+            });
+        }
+        assertThat(restartedDriver.writeImage()).isEqualTo(driver.writeImage());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void snapshotIsUnchangedByLaterEdits(long seed) throws IOException {
+        var driver = new StateDriver();
+        var edits = new RandomEdits(seed, driver);
+        for (int round = 0; round < 20; round++) {
+            StateSnapshot snapshot = driver.getState().takeSnapshot();
+            byte[] expectedImage = StateDriver.writeImage(snapshot);
+            for (int step = 0; step < 50; step++) {
+                driver.applyEdit(edits.generateEdit());
+            }
+            assertThat(StateDriver.writeImage(snapshot)).isEqualTo(expectedImage);
+        }
+    }
+
+    @Test
+    void refusesEntryOfLaterFormatVersion() {
+        LogEntry entry = LogEntry.newBuilder().setFormatVersion(2).build();
+
+        assertThatThrownBy(() -> MetadataState.createEmpty().applyEntry(1, entry))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("format version 2");
+    }
+}

@@ -1,0 +1,121 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.Lists;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MakeDirectory;
+import io.leasefs.protocol.wire.Rename;
+import io.leasefs.protocol.wire.SealChunks;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Generates edits that mostly fit the state of a driver, with an occasional extreme value in any field. */
+public final class RandomEdits {
+    private static final long[] EXTREME_VALUES = {0, 1, -1, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE};
+    private static final List<String> ODD_PATHS = List.of("", "/", "a", "//a//", "/a/..", "/a\0");
+
+    private final SplittableRandom random;
+    private final StateDriver driver;
+
+    public RandomEdits(long seed, StateDriver driver) {
+        this.random = new SplittableRandom(seed);
+        this.driver = driver;
+    }
+
+    public Edit.Builder generateEdit() {
+        List<FileInode> files =
+                Lists.newArrayList(driver.getState().getNamespace().iterateFiles());
+        if (files.isEmpty() || random.nextInt(4) == 0) {
+            return driver.createEdit(generateNamespaceRequest());
+        }
+        FileInode file = files.get(random.nextInt(files.size()));
+        SealChunks seals = generateSeals(file);
+        EditRequest.Builder request = EditRequest.newBuilder();
+        return switch (random.nextInt(12)) {
+            case 0 -> driver.createEdit(request.setClose(seals));
+            case 1 -> driver.createEdit(request.setAbandon(seals.getLease()));
+            case 2, 3 ->
+                Edit.newBuilder()
+                        .setFinishRecovery(FinishRecovery.newBuilder()
+                                .setFileId(file.id())
+                                .setEpoch(seals.getLease().getEpoch())
+                                .setLength(seals.getFlushPoint())
+                                .addAllSeals(seals.getSealsList()));
+            case 4 ->
+                Edit.newBuilder()
+                        .setRegisterServer(ChunkServerRecord.newBuilder()
+                                .setStorageId(random.nextInt(4))
+                                .setName("chunk-" + random.nextInt(3)));
+            case 5, 6, 7 -> driver.createEdit(request.setSealChunks(seals));
+            default ->
+                driver.createEdit(request.setAddChunk(AddChunk.newBuilder()
+                        .setLease(seals.getLease())
+                        .setChunkIndex((int) perturbValue(file.chunkCount()))
+                        .setPipelineId(perturbValue(7))
+                        .addAllMemberStorageIds(List.of(1L, 2L, perturbValue(3)))));
+        };
+    }
+
+    private SealChunks generateSeals(FileInode file) {
+        SealChunks.Builder seals = SealChunks.newBuilder()
+                .setLease(FileLease.newBuilder()
+                        .setFileId(perturbValue(file.id()))
+                        .setEpoch(perturbValue(file.epoch())));
+        long offset = file.extents().getLength();
+        for (AddChunk chunk : file.getOpenChunks()) {
+            if (random.nextBoolean()) {
+                long endOffset = offset + 10L * random.nextInt(3);
+                seals.addSeals(StateDriver.createSeal(
+                        (int) perturbValue(chunk.getChunkIndex()), perturbValue(offset), perturbValue(endOffset)));
+                offset = endOffset;
+            }
+        }
+        return seals.setFlushPoint(perturbValue(offset - random.nextInt(2))).build();
+    }
+
+    private EditRequest.Builder generateNamespaceRequest() {
+        EditRequest.Builder request = EditRequest.newBuilder();
+        return switch (random.nextInt(9)) {
+            case 0 ->
+                request.setMakeDirectory(
+                        MakeDirectory.newBuilder().setPath(generatePath()).setCreateParents(random.nextBoolean()));
+            case 1 ->
+                request.setDelete(Delete.newBuilder().setPath(generatePath()).setRecursive(random.nextBoolean()));
+            case 2, 3 ->
+                request.setRename(Rename.newBuilder()
+                        .setSourcePath(generatePath())
+                        .setTargetPath(generatePath())
+                        .setOverwrite(random.nextBoolean()));
+            case 4 -> request.setAppendPath(generatePath());
+            case 5 -> request.setRecoverPath(generatePath());
+            case 6 -> request;
+            default ->
+                request.setCreate(CreateFile.newBuilder()
+                        .setPath(generatePath())
+                        .setCreateParents(random.nextBoolean())
+                        .setOverwrite(random.nextBoolean())
+                        .setPublishOnClose(random.nextInt(4) == 0));
+        };
+    }
+
+    private String generatePath() {
+        if (random.nextInt(10) == 0) {
+            return ODD_PATHS.get(random.nextInt(ODD_PATHS.size()));
+        }
+        var path = new StringBuilder();
+        for (int depth = random.nextInt(3); depth >= 0; depth--) {
+            path.append('/').append((char) ('a' + random.nextInt(2)));
+        }
+        return path.toString();
+    }
+
+    private long perturbValue(long value) {
+        return random.nextInt(25) == 0 ? EXTREME_VALUES[random.nextInt(EXTREME_VALUES.length)] : value;
+    }
+}
