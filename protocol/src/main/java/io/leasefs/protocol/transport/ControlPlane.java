@@ -1,0 +1,191 @@
+package io.leasefs.protocol.transport;
+
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ConnectivityState;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.Protocol;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the gRPC server and channels. Thread-safe. TLS and peer authentication belong in the two credentials
+ * arguments here, and in {@link HandshakeInterceptor}.
+ */
+final class ControlPlane implements AutoCloseable {
+    private static final int MAX_IO_THREAD_COUNT = 4;
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 2 << 20;
+    private static final int MAX_CALLS_PER_SOCKET = 1024;
+
+    /** Extra services carry messages of their own, such as batches of log entries. */
+    private static final int MAX_GRPC_MESSAGE_BYTES = 4 * MessageBatches.MAX_BYTES;
+
+    /** The server drops a client that is silent for twice this time, far longer than a lease lasts. */
+    private static final long SERVER_KEEPALIVE_SECONDS = 120;
+
+    /** A shared channel replaces a socket that is silent for twice this time. */
+    private static final long CHANNEL_KEEPALIVE_SECONDS = 10;
+
+    private final HandshakeInterceptor handshakeInterceptor;
+    private final List<Acceptor<?, ?>> acceptors = new ArrayList<>();
+    private final Set<ManagedChannel> channels = ConcurrentHashMap.newKeySet();
+
+    private @Nullable EventLoopGroup ioGroup;
+    private @Nullable Server server;
+
+    ControlPlane(String clusterId) {
+        this.handshakeInterceptor = new HandshakeInterceptor(clusterId);
+    }
+
+    synchronized void addAcceptor(Acceptor<?, ?> acceptor) {
+        if (server != null) {
+            throw new IllegalStateException(
+                    "listen for protocol " + acceptor.protocol().name() + " must precede bindControlPlane");
+        }
+        acceptors.add(acceptor);
+    }
+
+    synchronized void bindAddress(InetSocketAddress address, List<ServerServiceDefinition> extraServices)
+            throws IOException {
+        if (server != null) {
+            throw new IllegalStateException("the control plane is already bound");
+        }
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(MessageBatches.SERVICE_NAME);
+        for (Acceptor<?, ?> acceptor : acceptors) {
+            service.addMethod(
+                    MessageBatches.createMethod(acceptor.protocol().name()),
+                    (call, headers) -> ControlServerConnection.acceptCall(acceptor, call));
+        }
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, InsecureServerCredentials.create())
+                .channelFactory(Sockets.getServerChannelFactory())
+                .bossEventLoopGroup(getIoGroup())
+                .workerEventLoopGroup(getIoGroup())
+                .withOption(ChannelOption.SO_REUSEADDR, true)
+                .directExecutor()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_SOCKET)
+                .handshakeTimeout(Sockets.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .keepAliveTime(SERVER_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(SERVER_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .maxConnectionIdle(SERVER_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(CHANNEL_KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(service.build())
+                .addServices(extraServices)
+                .intercept(handshakeInterceptor);
+        Sockets.setOptions(builder::withChildOption);
+        server = builder.build().start();
+    }
+
+    <Q extends Message, R extends Message> Connection<Q> connect(
+            Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener) {
+        ManagedChannel channel = createChannelBuilder(address, loop.getIoLoop()).build();
+        channels.add(channel);
+        var connection = new ControlClientConnection<>(
+                loop, protocol, address, channel, () -> channels.remove(channel.shutdownNow()));
+        connection.attachListener(unused -> listener);
+        connection.startCall();
+        return connection;
+    }
+
+    ManagedChannel createSharedChannel(String address) {
+        var reconnector = new Reconnector();
+        ManagedChannel channel = createChannelBuilder(address, getIoGroup())
+                .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveWithoutCalls(true)
+                .intercept(reconnector)
+                .build();
+        reconnector.channel = channel;
+        channels.removeIf(ManagedChannel::isTerminated);
+        channels.add(channel);
+        return channel;
+    }
+
+    @Override
+    public void close() {
+        channels.forEach(ManagedChannel::shutdownNow);
+        Server closingServer;
+        EventLoopGroup closingGroup;
+        synchronized (this) {
+            closingServer = server;
+            closingGroup = ioGroup;
+        }
+        try {
+            if (closingServer != null) {
+                closingServer.shutdownNow().awaitTermination(NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException error) {
+            Thread.currentThread().interrupt();
+        }
+        if (closingGroup != null) {
+            closingGroup.shutdownGracefully(0, NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private NettyChannelBuilder createChannelBuilder(String address, EventLoopGroup group) {
+        InetSocketAddress socketAddress = Sockets.parseAddress(address);
+        var credentials = InsecureChannelCredentials.create();
+        // gRPC resolves a host name on a thread of its own.
+        NettyChannelBuilder builder = socketAddress.isUnresolved()
+                ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
+                : NettyChannelBuilder.forAddress(socketAddress, credentials);
+        Sockets.setOptions(builder::withOption);
+        return builder.channelFactory(Sockets.getChannelFactory())
+                .eventLoopGroup(group)
+                .directExecutor()
+                .proxyDetector(target -> null)
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
+                .intercept(handshakeInterceptor.createClientInterceptor());
+    }
+
+    private synchronized EventLoopGroup getIoGroup() {
+        if (ioGroup == null) {
+            ioGroup = new MultiThreadIoEventLoopGroup(
+                    Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                    new DefaultThreadFactory("leasefs-control", true),
+                    Sockets.createIoFactory());
+        }
+        return ioGroup;
+    }
+
+    /** Makes a call on a failed channel connect again at once, instead of failing until gRPC's back-off ends. */
+    private static final class Reconnector implements ClientInterceptor {
+        private volatile @Nullable ManagedChannel channel;
+
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            ManagedChannel currentChannel = channel;
+            if (currentChannel != null && currentChannel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+                currentChannel.enterIdle();
+            }
+            return next.newCall(method, options);
+        }
+    }
+}

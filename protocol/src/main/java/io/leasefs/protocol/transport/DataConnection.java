@@ -1,0 +1,223 @@
+package io.leasefs.protocol.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a data connection. After the {@link Handshake}, each direction is a sequence of frames:
+ *
+ * <pre>
+ * u32  message length, at most Protocols.MAX_MESSAGE_BYTES
+ * u32  payload length, at most Protocols.MAX_MESSAGE_PAYLOAD_BYTES
+ *      the protobuf message, then the payload
+ * </pre>
+ */
+final class DataConnection<S extends Message, R extends Message> extends SocketConnection<S, R> {
+    private static final int PREFIX_BYTES = 8;
+    private static final int HEADER_BUFFER_BYTES = 1024;
+
+    private final Channel channel;
+    private final ReceiveBuffer receiveBuffer;
+
+    /** What the peer's handshake must match; null once it has been verified. */
+    private @Nullable Handshake expectedHandshake;
+
+    /** Encoded frames that the channel has not been given yet. Only the last may have a payload. */
+    private @Nullable ByteBuf pendingHeaders;
+
+    /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
+    DataConnection(
+            NettyEventLoop loop,
+            R receivedPrototype,
+            String peerAddress,
+            Channel channel,
+            @Nullable Handshake expectedHandshake) {
+        super(loop, receivedPrototype, peerAddress, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+        this.channel = channel;
+        this.receiveBuffer = channel.config().getRecvByteBufAllocator();
+        this.expectedHandshake = expectedHandshake;
+        channel.pipeline().addLast(new ChannelEvents());
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void setReadEnabled(boolean isEnabled) {
+        if (!isClosed()) {
+            channel.config().setAutoRead(isEnabled);
+        }
+    }
+
+    @Override
+    void writeMessage(S message, ByteBuf payload) {
+        int messageLength = message.getSerializedSize();
+        ByteBuf headers = reserveHeaderBytes(PREFIX_BYTES + messageLength);
+        headers.writeInt(messageLength).writeInt(payload.readableBytes());
+        try {
+            var output = CodedOutputStream.newInstance(headers.internalNioBuffer(headers.writerIndex(), messageLength));
+            message.writeTo(output);
+            output.flush();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        headers.writerIndex(headers.writerIndex() + messageLength);
+        if (payload.isReadable()) {
+            writePendingHeaders();
+            // The channel advances the reader index, and the caller may hold another reference to the payload.
+            channel.write(payload.slice(), channel.voidPromise());
+        } else {
+            payload.release();
+        }
+    }
+
+    @Override
+    void flushMessages() {
+        writePendingHeaders();
+        if (channel.isActive()) {
+            channel.flush();
+        }
+    }
+
+    @Override
+    void closeTransport() {
+        ReferenceCountUtil.release(pendingHeaders);
+        pendingHeaders = null;
+        channel.close();
+    }
+
+    /** Delivers every complete frame in the receive buffer. */
+    void decodeFrames() {
+        try {
+            boolean hasProgress = verifyHandshake();
+            while (hasProgress && !isClosed()) {
+                hasProgress = decodeFrame();
+            }
+        } catch (LeaseFsException error) {
+            failConnection(error);
+        } catch (InvalidProtocolBufferException error) {
+            failConnection(ErrorCode.UNAVAILABLE, "received a malformed message: " + error.getMessage());
+        }
+        if (isClosed()) {
+            receiveBuffer.releaseBytes();
+        } else {
+            receiveBuffer.releaseIfEmpty();
+        }
+    }
+
+    private boolean verifyHandshake() throws LeaseFsException {
+        if (expectedHandshake != null) {
+            Handshake peerHandshake = Handshake.decode(receiveBuffer.getBytes());
+            if (peerHandshake == null) {
+                return false;
+            }
+            expectedHandshake.verifyPeer(peerHandshake);
+            expectedHandshake = null;
+        }
+        return true;
+    }
+
+    private boolean decodeFrame() throws LeaseFsException, InvalidProtocolBufferException {
+        ByteBuf input = receiveBuffer.getBytes();
+        receiveBuffer.setFrameLength(0);
+        if (input.readableBytes() < PREFIX_BYTES) {
+            return false;
+        }
+        long messageLength = input.getUnsignedInt(input.readerIndex());
+        long payloadLength = input.getUnsignedInt(input.readerIndex() + Integer.BYTES);
+        if (messageLength > Protocols.MAX_MESSAGE_BYTES || payloadLength > Protocols.MAX_MESSAGE_PAYLOAD_BYTES) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE,
+                    "received an oversized frame: messageLength %d, payloadLength %d",
+                    messageLength,
+                    payloadLength);
+        }
+        int frameLength = (int) (PREFIX_BYTES + messageLength + payloadLength);
+        if (input.readableBytes() < frameLength) {
+            receiveBuffer.setFrameLength(frameLength);
+            return false;
+        }
+        R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
+        input.skipBytes(PREFIX_BYTES + (int) messageLength);
+        ByteBuf payload = receiveBuffer.readPayload((int) payloadLength);
+        deliverMessage(message, payload);
+        payload.release();
+        return true;
+    }
+
+    private ByteBuf reserveHeaderBytes(int length) {
+        if (pendingHeaders != null && pendingHeaders.isWritable(length)) {
+            return pendingHeaders;
+        }
+        writePendingHeaders();
+        pendingHeaders = channel.alloc().directBuffer(Math.max(length, HEADER_BUFFER_BYTES));
+        return pendingHeaders;
+    }
+
+    private void writePendingHeaders() {
+        ByteBuf headers = pendingHeaders;
+        if (headers != null) {
+            pendingHeaders = null;
+            channel.write(headers, channel.voidPromise());
+        }
+    }
+
+    private final class ChannelEvents extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            flushMessages();
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object buffer) {
+            // This is a second reference to the receive buffer's bytes.
+            ReferenceCountUtil.release(buffer);
+            decodeFrames();
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            receiveBuffer.releaseIfEmpty();
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            // Netty fires this inside a flush, where a listener's sends would not be flushed with the others.
+            if (channel.isWritable()) {
+                loop.tryExecute(() -> {
+                    if (channel.isWritable()) {
+                        deliverWritable();
+                    }
+                });
+            }
+        }
+
+        @Override
+        public void channelUnregistered(ChannelHandlerContext context) {
+            failConnection(ErrorCode.UNAVAILABLE, "closed by the peer");
+            receiveBuffer.releaseBytes();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            if (!(error instanceof IOException)) {
+                loop.reportException(error);
+            }
+            failConnection(error);
+        }
+    }
+}

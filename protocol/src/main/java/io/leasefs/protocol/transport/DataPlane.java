@@ -1,0 +1,159 @@
+package io.leasefs.protocol.transport;
+
+import com.google.protobuf.Message;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.Protocol;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and accepts the TCP sockets of {@link DataConnection}s. Thread-safe. */
+final class DataPlane implements AutoCloseable {
+    private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final int MAX_PENDING_RESOLUTIONS = 65_536;
+    private static final WriteBufferWaterMark WATERMARKS =
+            new WriteBufferWaterMark(Sockets.HIGH_WATERMARK_BYTES / 2, Sockets.HIGH_WATERMARK_BYTES);
+
+    private final String clusterId;
+    private final Map<String, Acceptor<?, ?>> acceptors = new ConcurrentHashMap<>();
+    private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+    private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
+            RESOLVER_THREAD_COUNT,
+            RESOLVER_THREAD_COUNT,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_PENDING_RESOLUTIONS),
+            new DefaultThreadFactory("leasefs-resolver", true));
+
+    private @Nullable EventLoopPool acceptPool;
+
+    DataPlane(String clusterId) {
+        this.clusterId = clusterId;
+        resolver.allowCoreThreadTimeOut(true);
+    }
+
+    void addAcceptor(Acceptor<?, ?> acceptor) {
+        acceptors.put(acceptor.protocol().name(), acceptor);
+    }
+
+    synchronized void bindAddress(InetSocketAddress address, long handshakeTimeoutMillis) throws IOException {
+        if (acceptPool == null) {
+            acceptPool = new EventLoopPool("leasefs-accept", 1);
+        }
+        ChannelFuture binding = new ServerBootstrap()
+                .group(NettyEventLoop.castLoop(acceptPool.getLoops().get(0)).getIoLoop())
+                .channelFactory(Sockets.getServerChannelFactory())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        initializeChannel(channel);
+                        channel.pipeline()
+                                .addLast(new DataHandshakeHandler(
+                                        channel, clusterId, acceptors, handshakeTimeoutMillis));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(binding.cause());
+        }
+    }
+
+    <Q extends Message, R extends Message> Connection<Q> connect(
+            Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener)
+            throws IOException {
+        InetSocketAddress socketAddress = Sockets.parseAddress(address);
+        SocketChannel channel = createChannel(loop);
+        var handshake = new Handshake(clusterId, protocol.name());
+        var connection = new DataConnection<Q, R>(loop, protocol.responsePrototype(), address, channel, handshake);
+        connection.attachListener(unused -> listener);
+        channel.write(handshake.encode(), channel.voidPromise());
+        if (!socketAddress.isUnresolved()) {
+            connectChannel(channel, socketAddress, connection);
+            return connection;
+        }
+        try {
+            resolver.execute(() -> resolveAndConnect(channel, socketAddress, connection));
+        } catch (RejectedExecutionException error) {
+            connection.failConnection(error);
+        }
+        return connection;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (acceptPool != null) {
+            acceptPool.close();
+        }
+        resolver.shutdownNow();
+        for (Channel channel : channels) {
+            if (!channel.eventLoop().isShuttingDown()) {
+                channel.close();
+            }
+        }
+    }
+
+    private SocketChannel createChannel(NettyEventLoop loop) throws IOException {
+        try {
+            SocketChannel channel = Sockets.getChannelFactory().newChannel();
+            // Registration completes before it returns, because this is the loop's thread.
+            Throwable registrationError = loop.getIoLoop().register(channel).cause();
+            if (registrationError != null) {
+                throw new IOException("cannot register a socket: " + registrationError, registrationError);
+            }
+            initializeChannel(channel);
+            return channel;
+        } catch (ChannelException error) {
+            throw new IOException("cannot open a socket: " + error.getMessage(), error);
+        }
+    }
+
+    /**
+     * Prepares a socket of either direction. TLS and peer authentication belong here: their handler goes first in
+     * the pipeline, and appends its plaintext to the {@link ReceiveBuffer} in place of the socket.
+     */
+    private void initializeChannel(SocketChannel channel) {
+        Sockets.setOptions(channel.config()::setOption);
+        channel.config().setWriteBufferWaterMark(WATERMARKS).setRecvByteBufAllocator(new ReceiveBuffer());
+        channels.add(channel);
+        channel.closeFuture().addListener(closure -> channels.remove(channel));
+    }
+
+    private static void resolveAndConnect(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {
+        try {
+            InetSocketAddress resolvedAddress = Sockets.resolveAddress(address);
+            connection.loop.tryExecute(() -> connectChannel(channel, resolvedAddress, connection));
+        } catch (UnknownHostException error) {
+            connection.loop.tryExecute(() -> connection.failConnection(error));
+        }
+    }
+
+    private static void connectChannel(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {
+        if (!connection.isClosed()) {
+            channel.connect(address).addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    connection.failConnection(attempt.cause());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.leasefs.protocol.transport;
+
+import com.google.common.base.Preconditions;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A fixed set of event loops on daemon threads. Each loop also performs the socket I/O of its connections. After
+ * {@link #close}, {@link EventLoop#execute} throws {@code RejectedExecutionException}.
+ */
+public final class EventLoopPool implements AutoCloseable {
+    private final List<NettyEventLoop> loops;
+
+    /** Creates a pool that logs any exception that escapes a task or a listener. */
+    public EventLoopPool(String name, int threadCount) {
+        this(name, threadCount, EventLoopPool::logException);
+    }
+
+    /**
+     * Creates a pool.
+     *
+     * @param exceptionHandler receives, on the loop's thread, any exception that escapes a task or a listener; a
+     *     server halts its process there. If it returns, the loop continues and the listener's connection fails.
+     */
+    public EventLoopPool(String name, int threadCount, UncaughtExceptionHandler exceptionHandler) {
+        Preconditions.checkArgument(threadCount > 0, "threadCount %s is not positive", threadCount);
+        var threadFactory = new DefaultThreadFactory(name, true);
+        // A Netty group would report its termination on a non-daemon thread, which delays JVM exit by a second.
+        loops = Stream.generate(() -> new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoFactory()))
+                .limit(threadCount)
+                .map(loop -> new NettyEventLoop(loop, exceptionHandler))
+                .toList();
+    }
+
+    public List<EventLoop> getLoops() {
+        return List.copyOf(loops);
+    }
+
+    /** Runs the tasks already submitted, drops the timers, closes the loops' sockets and ends the threads. */
+    @Override
+    public void close() {
+        loops.forEach(NettyEventLoop::startShutdown);
+        loops.forEach(NettyEventLoop::awaitTermination);
+    }
+
+    private static void logException(Thread thread, Throwable error) {
+        LoggerFactory.getLogger(EventLoopPool.class).error("Uncaught exception on {}", thread.getName(), error);
+    }
+}

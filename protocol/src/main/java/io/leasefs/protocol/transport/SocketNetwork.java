@@ -1,0 +1,126 @@
+package io.leasefs.protocol.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
+import com.google.protobuf.Message;
+import io.grpc.ManagedChannel;
+import io.grpc.ServerServiceDefinition;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.Protocol;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The {@link Network} of real sockets: Netty for the data plane and gRPC for the control plane. Every loop given
+ * to it must come from an {@link EventLoopPool}. Close it before that pool. Thread-safe.
+ */
+public final class SocketNetwork implements Network, AutoCloseable {
+    private final DataPlane dataPlane;
+    private final ControlPlane controlPlane;
+    private final long handshakeTimeoutMillis;
+
+    private volatile boolean isClosed;
+
+    /** Creates a network that talks only to processes with the same {@code clusterId}. It starts no thread. */
+    public SocketNetwork(String clusterId) {
+        this(clusterId, Sockets.HANDSHAKE_TIMEOUT_MILLIS);
+    }
+
+    SocketNetwork(String clusterId, long handshakeTimeoutMillis) {
+        Preconditions.checkArgument(
+                clusterId.getBytes(UTF_8).length <= Handshake.MAX_NAME_BYTES,
+                "clusterId is longer than %s bytes of UTF-8",
+                Handshake.MAX_NAME_BYTES);
+        this.dataPlane = new DataPlane(clusterId);
+        this.controlPlane = new ControlPlane(clusterId);
+        this.handshakeTimeoutMillis = handshakeTimeoutMillis;
+    }
+
+    @Override
+    public <Q extends Message, R extends Message> Connection<Q> connect(
+            Protocol<Q, R> protocol, String address, EventLoop loop, ConnectionListener<R> listener) {
+        NettyEventLoop nettyLoop = NettyEventLoop.castLoop(loop);
+        Preconditions.checkState(nettyLoop.getIoLoop().inEventLoop(), "connect must be called on its loop");
+        try {
+            if (isClosed) {
+                throw new IOException("the network is closed");
+            }
+            return switch (protocol.plane()) {
+                case DATA -> dataPlane.connect(protocol, address, nettyLoop, listener);
+                case CONTROL -> controlPlane.connect(protocol, address, nettyLoop, listener);
+            };
+        } catch (IOException | IllegalArgumentException error) {
+            // The address may come from a peer, so a malformed one fails only its connection.
+            var connection = new FailedConnection<Q, R>(nettyLoop, protocol.responsePrototype(), address);
+            connection.attachListener(unused -> listener);
+            connection.failConnection(error);
+            return connection;
+        }
+    }
+
+    @Override
+    public <Q extends Message, R extends Message> void listen(
+            Protocol<Q, R> protocol,
+            Supplier<EventLoop> loopSupplier,
+            Function<Connection<R>, ConnectionListener<Q>> acceptor) {
+        switch (protocol.plane()) {
+            case DATA -> dataPlane.addAcceptor(new Acceptor<>(protocol, loopSupplier, acceptor));
+            case CONTROL -> controlPlane.addAcceptor(new Acceptor<>(protocol, loopSupplier, acceptor));
+        }
+    }
+
+    /** Serves the data protocols given to {@link #listen} at {@code address}. Blocks until the port is bound. */
+    public void bindDataPlane(String address) throws IOException {
+        try {
+            dataPlane.bindAddress(Sockets.resolveAddress(Sockets.parseAddress(address)), handshakeTimeoutMillis);
+        } catch (IOException error) {
+            throw createBindException(address, error);
+        }
+    }
+
+    /**
+     * Serves the control protocols already given to {@link #listen} at {@code address}. Blocks until the port is
+     * bound.
+     *
+     * @param extraServices are served behind the same cluster id check; their handlers run on I/O threads and must
+     *     not block
+     */
+    public void bindControlPlane(String address, List<ServerServiceDefinition> extraServices) throws IOException {
+        try {
+            controlPlane.bindAddress(Sockets.resolveAddress(Sockets.parseAddress(address)), extraServices);
+        } catch (IOException error) {
+            throw createBindException(address, error);
+        }
+    }
+
+    /**
+     * Returns a channel to the extra services at {@code address}. A call after a failure connects again without
+     * back-off, and a server of another cluster answers {@code FAILED_PRECONDITION}. Callbacks run on I/O threads
+     * and must not block. {@link #close} shuts the channel down.
+     */
+    public ManagedChannel createControlChannel(String address) {
+        return controlPlane.createSharedChannel(address);
+    }
+
+    /** Releases the ports and fails every connection. */
+    @Override
+    public void close() {
+        isClosed = true;
+        dataPlane.close();
+        controlPlane.close();
+    }
+
+    private static IOException createBindException(String address, IOException error) {
+        return new IOException(
+                "cannot listen on " + address + ": "
+                        + Throwables.getRootCause(error).getMessage(),
+                error);
+    }
+}

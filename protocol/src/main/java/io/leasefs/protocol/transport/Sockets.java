@@ -1,0 +1,86 @@
+package io.leasefs.protocol.transport;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+
+/** The socket implementation (epoll where available, else NIO), options and address syntax of both planes. */
+final class Sockets {
+    static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+    static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+    /** A connection is not writable while more than this many bytes wait to enter the kernel. */
+    static final int HIGH_WATERMARK_BYTES = 2 << 20;
+
+    private static final int KEEPALIVE_IDLE_SECONDS = 30;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+    private static final int KEEPALIVE_PROBE_COUNT = 3;
+
+    /** The option setter of a Netty or gRPC builder. */
+    interface OptionSetter {
+        <T> void setOption(ChannelOption<T> option, T value);
+    }
+
+    private Sockets() {}
+
+    static IoHandlerFactory createIoFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    static ChannelFactory<SocketChannel> getChannelFactory() {
+        return Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+    }
+
+    static ChannelFactory<ServerSocketChannel> getServerChannelFactory() {
+        return Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+    }
+
+    /**
+     * Sets the options of a connected socket. The kernel of a paused process answers TCP keepalive probes, so they
+     * close only connections whose peer is gone or unreachable.
+     */
+    static void setOptions(OptionSetter setter) {
+        // Netty's default allocator does not pool buffers above 1 MiB, which is the size of a read response.
+        setter.setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
+        setter.setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        setter.setOption(ChannelOption.TCP_NODELAY, true);
+        setter.setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (Epoll.isAvailable()) {
+            setter.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+            setter.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+            setter.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT);
+        }
+    }
+
+    /** Parses {@code host:port} without blocking. The result is unresolved unless the host is an IP literal. */
+    static InetSocketAddress parseAddress(String address) {
+        HostAndPort parts = HostAndPort.fromString(address);
+        if (!parts.hasPort() || parts.getHost().isEmpty()) {
+            throw new IllegalArgumentException("address \"" + address + "\" does not have the form host:port");
+        }
+        return InetAddresses.isInetAddress(parts.getHost())
+                ? new InetSocketAddress(InetAddresses.forString(parts.getHost()), parts.getPort())
+                : InetSocketAddress.createUnresolved(parts.getHost(), parts.getPort());
+    }
+
+    /** Resolves the host name, which may block. */
+    static InetSocketAddress resolveAddress(InetSocketAddress address) throws UnknownHostException {
+        return new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort());
+    }
+}

@@ -1,0 +1,176 @@
+package io.leasefs.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.BytesValue;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.runtime.Protocol.Plane;
+import io.leasefs.protocol.wire.Failure;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** A server and a client network on loopback, with endpoints that record their events. */
+final class LoopbackFixture implements AutoCloseable {
+    static final String CLUSTER_ID = "test-cluster";
+    static final long TIMEOUT_SECONDS = 60;
+
+    final BlockingQueue<Throwable> uncaughtExceptions = new LinkedBlockingQueue<>();
+    final EventLoopPool pool = new EventLoopPool("test", 2, (thread, error) -> uncaughtExceptions.add(error));
+    final EventLoop clientLoop = pool.getLoops().get(0);
+    final EventLoop serverLoop = pool.getLoops().get(1);
+    final SocketNetwork clientNetwork = new SocketNetwork(CLUSTER_ID);
+    final BlockingQueue<Endpoint> acceptedEndpoints = new LinkedBlockingQueue<>();
+    final Protocol<BytesValue, BytesValue> protocol;
+    final String address;
+
+    SocketNetwork serverNetwork;
+
+    /** A binding of a port. */
+    interface Binder {
+        void bindAddress(String address) throws IOException;
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+    record Received(BytesValue message, byte[] payload) {}
+
+    LoopbackFixture(Plane plane) throws IOException {
+        protocol = createProtocol("test", plane);
+        address = bindFreePort(this::startServer);
+    }
+
+    static Protocol<BytesValue, BytesValue> createProtocol(String name, Plane plane) {
+        return new Protocol<>(name, plane, BytesValue.getDefaultInstance(), BytesValue.getDefaultInstance());
+    }
+
+    /** Binds a random port below the ephemeral range, and returns its address. */
+    static String bindFreePort(Binder binder) throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            String address = "127.0.0.1:" + ThreadLocalRandom.current().nextInt(22_000, 32_000);
+            try {
+                binder.bindAddress(address);
+                return address;
+            } catch (IOException error) {
+                if (attempt == 100) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    static <T> T takeElement(BlockingQueue<T> queue) throws InterruptedException {
+        T element = queue.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        assertThat(element).as("an event within the timeout").isNotNull();
+        return element;
+    }
+
+    static <T> T callOnLoop(EventLoop loop, Supplier<T> supplier) {
+        return CompletableFuture.supplyAsync(supplier, loop)
+                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime()).as("time left").isPositive();
+            Thread.sleep(5);
+        }
+    }
+
+    void startServer(String serverAddress) throws IOException {
+        if (serverNetwork != null) {
+            serverNetwork.close();
+        }
+        serverNetwork = new SocketNetwork(CLUSTER_ID);
+        serverNetwork.listen(protocol, () -> serverLoop, connection -> {
+            var endpoint = new Endpoint(serverLoop);
+            endpoint.connection = connection;
+            acceptedEndpoints.add(endpoint);
+            return endpoint;
+        });
+        if (protocol.plane() == Plane.DATA) {
+            serverNetwork.bindDataPlane(serverAddress);
+        } else {
+            serverNetwork.bindControlPlane(serverAddress, List.of());
+        }
+    }
+
+    Endpoint connectClient() {
+        return connectClient(clientNetwork, protocol, address);
+    }
+
+    Endpoint connectClient(SocketNetwork network, Protocol<BytesValue, BytesValue> clientProtocol, String target) {
+        var endpoint = new Endpoint(clientLoop);
+        endpoint.connection =
+                callOnLoop(clientLoop, () -> network.connect(clientProtocol, target, clientLoop, endpoint));
+        return endpoint;
+    }
+
+    @Override
+    public void close() {
+        clientNetwork.close();
+        serverNetwork.close();
+        pool.close();
+        assertThat(uncaughtExceptions).isEmpty();
+    }
+
+    /** One end of a connection. It checks that each event arrives on its loop's thread. */
+    static final class Endpoint implements ConnectionListener<BytesValue> {
+        final EventLoop loop;
+        final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
+        final BlockingQueue<Failure> closeCauses = new LinkedBlockingQueue<>();
+        volatile Connection<BytesValue> connection;
+        volatile Runnable messageAction = () -> {};
+        volatile Runnable writableAction = () -> {};
+
+        Endpoint(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        void runOnLoop(Runnable task) {
+            callOnLoop(loop, () -> {
+                task.run();
+                return true;
+            });
+        }
+
+        void sendMessage(BytesValue message) {
+            runOnLoop(() -> connection.send(message));
+        }
+
+        @Override
+        public void onMessage(BytesValue message, ByteBuf payload) {
+            verifyThread();
+            messages.add(new Received(message, ByteBufUtil.getBytes(payload)));
+            messageAction.run();
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            verifyThread();
+            closeCauses.add(cause);
+        }
+
+        @Override
+        public void onWritable() {
+            verifyThread();
+            writableAction.run();
+        }
+
+        private void verifyThread() {
+            assertThat(NettyEventLoop.castLoop(loop).getIoLoop().inEventLoop()).isTrue();
+        }
+    }
+}
