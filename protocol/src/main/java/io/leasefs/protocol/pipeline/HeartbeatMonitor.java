@@ -1,0 +1,80 @@
+package io.leasefs.protocol.pipeline;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.time.Duration;
+
+/**
+ * Sends heartbeats on an otherwise idle connection and detects a silent peer. Confined to one loop.
+ *
+ * <p>Time is counted in timer ticks of half a heartbeat interval, however late they fire. A pause of this process
+ * therefore counts as one tick, and is never taken for the peer's silence.
+ */
+public final class HeartbeatMonitor {
+    public static final Duration PIPELINE_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    public static final Duration PIPELINE_SILENCE_TIMEOUT = Duration.ofSeconds(4);
+
+    private static final int TICKS_PER_HEARTBEAT = 2;
+
+    private final EventLoop loop;
+    private final long tickNanos;
+    private final long timeoutTickCount;
+    private final Runnable heartbeatSender;
+    private final Runnable silenceHandler;
+    private EventLoop.Timer timer;
+    private int ticksSinceSend;
+    private long ticksSinceReceive;
+
+    /**
+     * Starts to monitor. Must be called on {@code loop}.
+     *
+     * @param heartbeatSender runs when {@link #recordSend} was not called for up to {@code heartbeatInterval}
+     * @param silenceHandler runs once, when {@link #recordReceive} was not called for {@code silenceTimeout}; the
+     *     monitor has then stopped
+     */
+    public HeartbeatMonitor(
+            EventLoop loop,
+            Duration heartbeatInterval,
+            Duration silenceTimeout,
+            Runnable heartbeatSender,
+            Runnable silenceHandler) {
+        this.loop = loop;
+        this.tickNanos = heartbeatInterval.toNanos() / TICKS_PER_HEARTBEAT;
+        this.timeoutTickCount = silenceTimeout.toNanos() / tickNanos;
+        this.heartbeatSender = heartbeatSender;
+        this.silenceHandler = silenceHandler;
+        this.timer = loop.schedule(tickNanos, this::handleTick);
+    }
+
+    /** Starts a monitor with the timing that both ends of a pipeline connection use. */
+    public static HeartbeatMonitor startForPipeline(EventLoop loop, Runnable heartbeatSender, Runnable silenceHandler) {
+        return new HeartbeatMonitor(
+                loop, PIPELINE_HEARTBEAT_INTERVAL, PIPELINE_SILENCE_TIMEOUT, heartbeatSender, silenceHandler);
+    }
+
+    /** Records that a message was sent, which postpones the next heartbeat. */
+    public void recordSend() {
+        ticksSinceSend = 0;
+    }
+
+    /** Records that a message of any kind arrived. */
+    public void recordReceive() {
+        ticksSinceReceive = 0;
+    }
+
+    /** Stops the monitor. Idempotent, and allowed inside the callbacks. */
+    public void stop() {
+        timer.cancel();
+    }
+
+    private void handleTick() {
+        if (++ticksSinceReceive > timeoutTickCount) {
+            silenceHandler.run();
+            return;
+        }
+        timer = loop.schedule(tickNanos, this::handleTick);
+        if (++ticksSinceSend >= TICKS_PER_HEARTBEAT) {
+            ticksSinceSend = 0;
+            heartbeatSender.run();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.leasefs.protocol.pipeline;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Multiplexes streams over one connection, which it closes when the peer is silent or no stream uses it. */
+final class PipelineConnection implements ConnectionListener<PipelineResponse> {
+    private static final int MAX_UNUSED_HEARTBEAT_COUNT = 15;
+    private static final PipelineRequest HEARTBEAT = PipelineRequest.newBuilder()
+            .setHeartbeat(Empty.getDefaultInstance())
+            .build();
+
+    private final String address;
+    private final Runnable closeHandler;
+    private final Map<Long, PipelineStream> streams = new LinkedHashMap<>();
+    private final Connection<PipelineRequest> connection;
+    private final HeartbeatMonitor monitor;
+    private long lastStreamId;
+    private int unusedHeartbeatCount;
+
+    PipelineConnection(EventLoop loop, Network network, String address, Runnable closeHandler) {
+        this.address = address;
+        this.closeHandler = closeHandler;
+        this.connection = network.connect(Protocols.PIPELINE, address, loop, this);
+        this.monitor = HeartbeatMonitor.startForPipeline(loop, this::sendHeartbeat, this::handleSilence);
+    }
+
+    long allocateStreamId() {
+        return ++lastStreamId;
+    }
+
+    void openStream(PipelineStream stream, PipelineRequest.Builder request) {
+        unusedHeartbeatCount = 0;
+        streams.put(stream.streamId, stream);
+        send(request.setStreamId(stream.streamId).build(), Unpooled.EMPTY_BUFFER);
+    }
+
+    void send(PipelineRequest request, ByteBuf payload) {
+        monitor.recordSend();
+        connection.send(request, payload);
+    }
+
+    /** Returns whether the stream was open. */
+    boolean removeStream(PipelineStream stream) {
+        return streams.remove(stream.streamId) != null;
+    }
+
+    void closeStream(PipelineStream stream) {
+        if (removeStream(stream)) {
+            send(
+                    PipelineRequest.newBuilder()
+                            .setStreamId(stream.streamId)
+                            .setClose(Empty.getDefaultInstance())
+                            .build(),
+                    Unpooled.EMPTY_BUFFER);
+        }
+    }
+
+    void rejectResponse(PipelineResponse response) {
+        onClose(LeaseFsException.createFailure(
+                ErrorCode.INVALID_ARGUMENT,
+                "chunk server %s sent an unexpected %s on stream %d",
+                address,
+                response.getBodyCase(),
+                response.getStreamId()));
+    }
+
+    /** Closes the connection without a call to any listener. */
+    void close() {
+        streams.clear();
+        disconnect();
+    }
+
+    @Override
+    public void onMessage(PipelineResponse response, ByteBuf payload) {
+        monitor.recordReceive();
+        PipelineStream stream = streams.get(response.getStreamId());
+        if (stream == null || response.hasHeartbeat()) {
+            return;
+        }
+        if (response.hasFailure()) {
+            removeStream(stream);
+            stream.handleFailure(response.getFailure());
+        } else {
+            stream.handleResponse(response);
+        }
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+        disconnect();
+        for (PipelineStream stream : List.copyOf(streams.values())) {
+            // The listener of an earlier stream may have closed this one.
+            if (removeStream(stream)) {
+                stream.handleFailure(cause.toBuilder()
+                        .setSuspectStorageId(stream.peerStorageId)
+                        .build());
+            }
+        }
+    }
+
+    private void disconnect() {
+        monitor.stop();
+        connection.close();
+        closeHandler.run();
+    }
+
+    private void sendHeartbeat() {
+        if (streams.isEmpty() && ++unusedHeartbeatCount > MAX_UNUSED_HEARTBEAT_COUNT) {
+            close();
+        } else {
+            connection.send(HEARTBEAT);
+        }
+    }
+
+    private void handleSilence() {
+        onClose(LeaseFsException.createFailure(
+                ErrorCode.TIMEOUT,
+                "chunk server %s was silent for %d ms",
+                address,
+                HeartbeatMonitor.PIPELINE_SILENCE_TIMEOUT.toMillis()));
+    }
+}

@@ -1,0 +1,56 @@
+package io.leasefs.protocol.pipeline;
+
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+
+/** Creates a replica on one pipeline member, and on the members after it, and appends packets to it. */
+public final class WriteStream extends PipelineStream {
+    /** Receives the events of a write stream, never from inside a call to the stream or its pool. */
+    public interface Listener {
+        void onCreated();
+
+        /** Reports cumulative progress that is durable on the peer and on every member after it. */
+        void onAcknowledged(Progress progress);
+
+        /** Ends the stream. If the connection failed or fell silent, {@code failure} names the peer as suspect. */
+        void onFailure(Failure failure);
+    }
+
+    private final Listener listener;
+    private final PipelineRequest appendRequest;
+
+    WriteStream(PipelineConnection connection, long peerStorageId, Listener listener) {
+        super(connection, peerStorageId);
+        this.listener = listener;
+        this.appendRequest = PipelineRequest.newBuilder()
+                .setStreamId(streamId)
+                .setAppend(Empty.getDefaultInstance())
+                .build();
+    }
+
+    /**
+     * Sends whole packets as one message, and takes ownership of one reference to {@code packets}. The caller
+     * keeps within {@code Protocols.MAX_MESSAGE_PAYLOAD_BYTES} and {@code Protocols.STREAM_WINDOW_BYTES}.
+     */
+    public void appendPackets(ByteBuf packets) {
+        connection.send(appendRequest, packets);
+    }
+
+    @Override
+    void handleResponse(PipelineResponse response) {
+        switch (response.getBodyCase()) {
+            case CREATED -> listener.onCreated();
+            case ACKNOWLEDGED -> listener.onAcknowledged(response.getAcknowledged());
+            default -> connection.rejectResponse(response);
+        }
+    }
+
+    @Override
+    void handleFailure(Failure failure) {
+        listener.onFailure(failure);
+    }
+}

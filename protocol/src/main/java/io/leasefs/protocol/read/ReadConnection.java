@@ -1,0 +1,116 @@
+package io.leasefs.protocol.read;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReadResponse;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Matches read responses to requests. Timeouts count timer ticks, so a pause of this process is one tick. */
+final class ReadConnection implements ConnectionListener<ReadResponse> {
+    private static final long TICK_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int MAX_UNUSED_TICK_COUNT = 60;
+
+    private record PendingRead(ReadRequest request, long sendTick, ReadListener listener) {}
+
+    private final EventLoop loop;
+    private final String address;
+    private final Duration timeout;
+    private final Runnable closeHandler;
+    private final Map<Long, PendingRead> pendingReads = new LinkedHashMap<>();
+    private final Connection<ReadRequest> connection;
+    private EventLoop.Timer timer;
+    private long currentTick;
+    private long lastSendTick;
+    private long lastReceiveTick;
+    private long lastRequestId;
+
+    ReadConnection(EventLoop loop, Network network, String address, Duration timeout, Runnable closeHandler) {
+        this.loop = loop;
+        this.address = address;
+        this.timeout = timeout;
+        this.closeHandler = closeHandler;
+        this.connection = network.connect(Protocols.READ, address, loop, this);
+        this.timer = loop.schedule(TICK_NANOS, this::handleTick);
+    }
+
+    void sendRead(ReadRequest.Builder requestBuilder, ReadListener listener) {
+        ReadRequest request = requestBuilder.setRequestId(++lastRequestId).build();
+        lastSendTick = currentTick;
+        pendingReads.put(request.getRequestId(), new PendingRead(request, currentTick, listener));
+        connection.send(request);
+    }
+
+    /** Closes the connection without a call to any listener. */
+    void close() {
+        pendingReads.clear();
+        timer.cancel();
+        connection.close();
+        closeHandler.run();
+    }
+
+    @Override
+    public void onMessage(ReadResponse response, ByteBuf payload) {
+        lastReceiveTick = currentTick;
+        PendingRead read = pendingReads.remove(response.getRequestId());
+        if (read == null) {
+            return;
+        }
+        if (response.hasFailure()) {
+            read.listener.onFailure(response.getFailure());
+            return;
+        }
+        VerifiedPackets packets;
+        try {
+            packets = VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());
+        } catch (LeaseFsException error) {
+            read.listener.onFailure(error.getFailure());
+            return;
+        }
+        read.listener.onPackets(packets);
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+        List<PendingRead> failedReads = List.copyOf(pendingReads.values());
+        close();
+        failedReads.forEach(read -> read.listener.onFailure(cause));
+    }
+
+    private void handleTick() {
+        currentTick++;
+        if (pendingReads.isEmpty() && currentTick - lastSendTick > MAX_UNUSED_TICK_COUNT) {
+            close();
+            return;
+        }
+        timer = loop.schedule(TICK_NANOS, this::handleTick);
+        while (!pendingReads.isEmpty()) {
+            PendingRead oldestRead = pendingReads.values().iterator().next();
+            if (!hasTimedOut(oldestRead.sendTick)) {
+                return;
+            }
+            Failure failure = LeaseFsException.createFailure(
+                    ErrorCode.TIMEOUT, "chunk server %s did not answer a read in %d ms", address, timeout.toMillis());
+            if (hasTimedOut(lastReceiveTick)) {
+                onClose(failure);
+                return;
+            }
+            pendingReads.remove(oldestRead.request.getRequestId());
+            oldestRead.listener.onFailure(failure);
+        }
+    }
+
+    private boolean hasTimedOut(long startTick) {
+        return (currentTick - startTick - 1) * TICK_NANOS >= timeout.toNanos();
+    }
+}

@@ -1,0 +1,50 @@
+package io.leasefs.protocol.read;
+
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Consecutive whole packets whose checksums match.
+ *
+ * @param buffer holds the packets between its reader index and its writer index
+ * @param startOffset file offset of the first packet
+ * @param endOffset file offset after the last packet
+ */
+public record VerifiedPackets(ByteBuf buffer, long startOffset, long endOffset) {
+
+    /**
+     * Checks that {@code buffer} holds intact, gapless packets of {@code fileId} that contain {@code offset}.
+     *
+     * @throws LeaseFsException with {@code CHECKSUM_MISMATCH} otherwise
+     */
+    public static VerifiedPackets verifyPackets(ByteBuf buffer, long fileId, long offset) throws LeaseFsException {
+        int index = buffer.readerIndex();
+        int packetLength = Packets.verifyPacket(buffer, index, fileId);
+        long startOffset = Packets.getStartOffset(buffer, index);
+        long endOffset = Packets.getEndOffset(buffer, index);
+        for (index += packetLength; index < buffer.writerIndex(); index += packetLength) {
+            packetLength = Packets.verifyPacket(buffer, index, fileId);
+            if (Packets.getStartOffset(buffer, index) != endOffset) {
+                throw LeaseFsException.create(
+                        ErrorCode.CHECKSUM_MISMATCH,
+                        "packet of file %d starts at offset %d, expected %d",
+                        fileId,
+                        Packets.getStartOffset(buffer, index),
+                        endOffset);
+            }
+            endOffset = Packets.getEndOffset(buffer, index);
+        }
+        if (offset < startOffset || offset >= endOffset) {
+            throw LeaseFsException.create(
+                    ErrorCode.CHECKSUM_MISMATCH,
+                    "packets [%d, %d) of file %d do not contain the requested offset %d",
+                    startOffset,
+                    endOffset,
+                    fileId,
+                    offset);
+        }
+        return new VerifiedPackets(buffer, startOffset, endOffset);
+    }
+}
