@@ -1,15 +1,33 @@
 package io.leasefs.metadata;
 
+import com.google.common.io.Closer;
+import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.raft.MetadataDirectory;
+import io.leasefs.metadata.raft.RaftEditLog;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
 import java.io.IOException;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running metadata server: the wiring of its threads, sockets and files. */
+/**
+ * A running metadata server: the wiring of its threads, sockets and files. A storage failure or an uncaught exception
+ * halts the process, because the other members can continue and this one's state is no longer known.
+ */
 public final class MetadataNode implements AutoCloseable {
-    private final MetadataDirectory directory;
+    private static final Logger logger = LoggerFactory.getLogger(MetadataNode.class);
+    private static final int MAX_WORKER_COUNT = 16;
 
-    private MetadataNode(MetadataDirectory directory) {
-        this.directory = directory;
-    }
+    private final Closer resources = Closer.create();
+    private volatile boolean isClosing;
+
+    private MetadataNode() {}
 
     /** Formats an empty or missing data directory. Has no effect on a formatted directory of this cluster. */
     public static void formatStorage(MetadataNodeConfig config) throws IOException {
@@ -18,11 +36,63 @@ public final class MetadataNode implements AutoCloseable {
 
     /** Starts the server. Refuses a data directory that is unformatted, in use, or belongs to another cluster. */
     public static MetadataNode start(MetadataNodeConfig config) throws IOException {
-        return new MetadataNode(MetadataDirectory.openDirectory(config.dataDirectory(), config.clusterId()));
+        var node = new MetadataNode();
+        try {
+            node.startServer(config);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    private void startServer(MetadataNodeConfig config) throws IOException {
+        MetadataDirectory directory =
+                resources.register(MetadataDirectory.openDirectory(config.dataDirectory(), config.clusterId()));
+        UncaughtExceptionHandler exceptionHandler = (_, failure) -> haltProcess(failure);
+        if (Thread.getDefaultUncaughtExceptionHandler() == null) {
+            Thread.setDefaultUncaughtExceptionHandler(exceptionHandler);
+            resources.register(() -> Thread.setDefaultUncaughtExceptionHandler(null));
+        }
+        ExecutorService workerPool = Executors.newFixedThreadPool(
+                Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKER_COUNT),
+                Thread.ofPlatform()
+                        .daemon()
+                        .name("metadata-worker-", 0)
+                        .uncaughtExceptionHandler(exceptionHandler)
+                        .factory());
+        resources.register(workerPool::shutdownNow);
+        var loopPool = new EventLoopPool("metadata-loop", 1, exceptionHandler);
+        resources.register(loopPool::close);
+        EventLoop loop = loopPool.getLoops().getFirst();
+        var network = new SocketNetwork(config.clusterId());
+        resources.register(network::close);
+        var editLog = new RaftEditLog(
+                config, directory, loop, network::createControlChannel, ImageReader::verifyImage, this::haltProcess);
+        resources.register(editLog::close);
+
+        var server = new MetadataServer(loop, workerPool, network, editLog, config.settings());
+        CompletableFuture.runAsync(server::start, loop).join();
+        // Bound first, so that clients are redirected and status is answered while a large image loads.
+        network.bindControlPlane(config.address(), List.of(editLog.createService()));
+        editLog.start(server);
+    }
+
+    private void haltProcess(Throwable failure) {
+        if (isClosing) {
+            logger.debug("Ignoring a failure during shutdown", failure);
+            return;
+        }
+        try {
+            logger.error("Stopping the metadata server", failure);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     @Override
     public void close() throws IOException {
-        directory.close();
+        isClosing = true;
+        resources.close();
     }
 }

@@ -1,0 +1,88 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RaftRpcFactory;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcServer;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.SPI;
+import com.google.protobuf.Message;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Connects JRaft's JVM-wide transport extension point to the {@link PeerTransport} of each member. */
+@SPI(priority = 10)
+public final class GrpcRpcFactory implements RaftRpcFactory {
+    @Override
+    public RpcClient createRpcClient(@Nullable ConfigHelper<RpcClient> helper) {
+        return new MemberRpcClient();
+    }
+
+    @Override
+    public RpcServer createRpcServer(Endpoint endpoint, @Nullable ConfigHelper<RpcServer> helper) {
+        throw new UnsupportedOperationException("MemberService passes requests to the node directly");
+    }
+
+    /** Has no effect: {@link MemberMessages} lists the accepted types. */
+    @Override
+    public void registerProtobufSerializer(String className, Object... arguments) {}
+
+    @Override
+    public boolean isReplicatorPipelineEnabled() {
+        return false;
+    }
+
+    /**
+     * Reports every peer as connected. Otherwise JRaft pings the peer synchronously while it holds the node's lock,
+     * and a paused peer delays an election and the new leader's first commit.
+     */
+    private static final class MemberRpcClient implements RpcClient {
+        private volatile @Nullable PeerTransport transport;
+
+        @Override
+        public boolean init(RpcOptions options) {
+            transport = ((MemberOptions) options).getTransport();
+            return true;
+        }
+
+        @Override
+        public void invokeAsync(
+                Endpoint endpoint,
+                Object request,
+                @Nullable InvokeContext context,
+                InvokeCallback callback,
+                long timeoutMillis) {
+            Objects.requireNonNull(transport)
+                    .sendRequest(endpoint.toString(), (Message) request, timeoutMillis)
+                    .whenCompleteAsync(callback::complete, callback.executor());
+        }
+
+        @Override
+        public Object invokeSync(
+                Endpoint endpoint, Object request, @Nullable InvokeContext context, long timeoutMillis) {
+            throw new UnsupportedOperationException("synchronous request to " + endpoint);
+        }
+
+        @Override
+        public boolean checkConnection(Endpoint endpoint) {
+            return true;
+        }
+
+        @Override
+        public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+            return true;
+        }
+
+        @Override
+        public void closeConnection(Endpoint endpoint) {}
+
+        @Override
+        public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+
+        @Override
+        public void shutdown() {}
+    }
+}

@@ -1,0 +1,153 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a member writes an image, writes it on a background thread, and tracks the log that follows it. */
+final class ImageScheduler implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(ImageScheduler.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final LogLimits limits;
+    private final ImageStore store;
+    private final ExecutorService imageThread;
+    // Applied entries that the last stored image does not cover.
+    private long backlogBytes;
+    private long backlogEntryCount;
+    private long imageSizeBytes;
+    private long retryNanos = System.nanoTime();
+    private boolean isSaving;
+    private boolean isVerifying;
+    private boolean isStoredImageDamaged;
+    private String lastFailure = "";
+
+    ImageScheduler(MemberContext context, ImageStore store) {
+        this.store = store;
+        limits = context.limits();
+        imageThread = Executors.newSingleThreadExecutor(context.createThreadFactory("raft-image"));
+    }
+
+    synchronized void recordEntries(long entryCount, long sizeBytes) {
+        backlogEntryCount += entryCount;
+        backlogBytes += sizeBytes;
+    }
+
+    synchronized void recordLoadedImage(long sizeBytes) {
+        backlogEntryCount = 0;
+        backlogBytes = 0;
+        imageSizeBytes = sizeBytes;
+        isStoredImageDamaged = false;
+        lastFailure = "";
+    }
+
+    synchronized long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    synchronized long getImageSizeBytes() {
+        return imageSizeBytes;
+    }
+
+    /** Returns why the last image failed, or the empty string. */
+    synchronized String getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Starts an image if one is due. It may wait for JRaft's locks. */
+    void startImageIfDue(Node node) {
+        boolean needsNewIndex;
+        synchronized (this) {
+            boolean isDue = isStoredImageDamaged
+                    || backlogBytes >= limits.imageThresholdBytes()
+                    || backlogEntryCount >= limits.imageThresholdEntryCount();
+            if (!isDue || isSaving || System.nanoTime() - retryNanos < 0) {
+                return;
+            }
+            needsNewIndex = backlogEntryCount == 0 && node.isLeader(false);
+            isSaving = !needsNewIndex;
+        }
+        if (needsNewIndex) {
+            // JRaft takes no second snapshot at the index of the first.
+            node.apply(new Task(ByteBuffer.allocate(0), _ -> {}));
+        } else {
+            node.snapshot(_ -> finishSaving());
+        }
+    }
+
+    private synchronized void finishSaving() {
+        isSaving = false;
+    }
+
+    /** Writes {@code image}, which covers every recorded entry. Only a successful {@code done} permits a purge. */
+    synchronized void writeImage(SnapshotWriter writer, FrozenImage image, Closure done) {
+        long coveredEntryCount = backlogEntryCount;
+        long coveredBytes = backlogBytes;
+        imageThread.execute(() -> {
+            try {
+                store.writeSnapshot(writer, image);
+                recordStoredImage(
+                        coveredEntryCount, coveredBytes, Files.size(Path.of(writer.getPath(), ImageStore.IMAGE_FILE)));
+                done.run(Status.OK());
+            } catch (IOException e) {
+                logger.error("Cannot write an image; the previous image and the log are kept", e);
+                recordFailure(e);
+                // EIO would stop the member, which can go on with its previous image.
+                done.run(new Status(RaftError.ECANCELED, "%s", e));
+            }
+        });
+    }
+
+    private synchronized void recordStoredImage(long coveredEntryCount, long coveredBytes, long sizeBytes) {
+        backlogEntryCount -= coveredEntryCount;
+        backlogBytes -= coveredBytes;
+        imageSizeBytes = sizeBytes;
+        isStoredImageDamaged = false;
+        lastFailure = "";
+    }
+
+    private synchronized void recordFailure(IOException failure) {
+        lastFailure = failure.toString();
+        retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    }
+
+    /** Verifies the stored image in the background, and replaces it if it is damaged, so that a refill can succeed. */
+    synchronized void requestVerification() {
+        if (!isVerifying) {
+            isVerifying = true;
+            imageThread.execute(this::verifyStoredImage);
+        }
+    }
+
+    private void verifyStoredImage() {
+        boolean isDamaged = false;
+        try {
+            store.verifyCurrentSnapshot();
+        } catch (IOException e) {
+            logger.error("The stored image is damaged and will be replaced: {}", e.toString());
+            isDamaged = true;
+        }
+        synchronized (this) {
+            isStoredImageDamaged = isDamaged;
+            isVerifying = false;
+        }
+    }
+
+    @Override
+    public void close() {
+        imageThread.close();
+    }
+}

@@ -1,0 +1,87 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.MethodDescriptor;
+import io.grpc.protobuf.ProtoUtils;
+import io.leasefs.metadata.wire.MemberMessage;
+import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.metadata.wire.ProbeResponse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The wire encoding of the messages between members. */
+final class MemberMessages {
+    static final String SERVICE_NAME = "leasefs.metadata.Member";
+    static final MethodDescriptor<MemberMessage, MemberMessage> EXCHANGE_METHOD = MethodDescriptor.newBuilder(
+                    ProtoUtils.marshaller(MemberMessage.getDefaultInstance()),
+                    ProtoUtils.marshaller(MemberMessage.getDefaultInstance()))
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, "Exchange"))
+            .build();
+
+    private static final ImmutableMap<String, Message> PROTOTYPES_BY_NAME = Maps.uniqueIndex(
+            List.<Message>of(
+                    AppendEntriesRequest.getDefaultInstance(),
+                    AppendEntriesResponse.getDefaultInstance(),
+                    RequestVoteRequest.getDefaultInstance(),
+                    RequestVoteResponse.getDefaultInstance(),
+                    InstallSnapshotRequest.getDefaultInstance(),
+                    InstallSnapshotResponse.getDefaultInstance(),
+                    GetFileRequest.getDefaultInstance(),
+                    GetFileResponse.getDefaultInstance(),
+                    ReadIndexRequest.getDefaultInstance(),
+                    ReadIndexResponse.getDefaultInstance(),
+                    TimeoutNowRequest.getDefaultInstance(),
+                    TimeoutNowResponse.getDefaultInstance(),
+                    ErrorResponse.getDefaultInstance(),
+                    ProbeRequest.getDefaultInstance(),
+                    ProbeResponse.getDefaultInstance()),
+            prototype -> prototype.getDescriptorForType().getFullName());
+
+    private MemberMessages() {}
+
+    /** Copies {@code message}, whose buffers JRaft reuses once the request has ended. */
+    static MemberMessage encodeMessage(Message message) {
+        byte[] body = message.toByteArray();
+        return MemberMessage.newBuilder()
+                .setTypeName(message.getDescriptorForType().getFullName())
+                .setBody(UnsafeByteOperations.unsafeWrap(body))
+                .setBodyCrc32C(DurableFiles.computeChecksum(ByteBuffer.wrap(body)))
+                .build();
+    }
+
+    static Message decodeMessage(MemberMessage message) throws IOException {
+        Message prototype = PROTOTYPES_BY_NAME.get(message.getTypeName());
+        if (prototype == null) {
+            throw new IOException("unknown member message type");
+        }
+        if (DurableFiles.computeChecksum(message.getBody().asReadOnlyByteBuffer()) != message.getBodyCrc32C()) {
+            throw new IOException(message.getTypeName() + " fails its checksum");
+        }
+        return prototype.getParserForType().parseFrom(message.getBody());
+    }
+
+    static boolean passesGate(RequestVoteRequest request, VoteGate gate) {
+        return gate.allowsVoteRequest(
+                request.getPreVote(),
+                request.getTerm(),
+                new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+    }
+}

@@ -1,0 +1,115 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import io.leasefs.metadata.wire.MemberMessage;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Requests to one other member, each a unary gRPC call. Any thread may send. */
+final class PeerChannel {
+    private static final int MAX_QUEUED_APPEND_COUNT = 16;
+    private static final int MAX_OUTSTANDING_HEARTBEAT_COUNT = 128;
+    // Every read barrier sends a heartbeat, and every call to a dead member is a connection attempt.
+    private static final long HEARTBEAT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final ManagedChannel channel;
+    private final Semaphore heartbeatPermits = new Semaphore(MAX_OUTSTANDING_HEARTBEAT_COUNT);
+    private final Semaphore appendPermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
+    private volatile long lastFailureNanos = System.nanoTime() - HEARTBEAT_BACKOFF_NANOS;
+    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+    private long lastAppendTerm;
+
+    PeerChannel(ManagedChannel channel) {
+        this.channel = channel;
+    }
+
+    CompletableFuture<Message> sendRequest(Message request, long timeoutMillis) {
+        MemberMessage message = MemberMessages.encodeMessage(request);
+        if (!(request instanceof AppendEntriesRequest append)) {
+            return startCall(message, timeoutMillis);
+        }
+        if (append.getEntriesCount() == 0 && !append.hasData()) {
+            if (System.nanoTime() - lastFailureNanos < HEARTBEAT_BACKOFF_NANOS) {
+                return CompletableFuture.failedFuture(new IOException("the member is unreachable"));
+            }
+            return limitCalls(heartbeatPermits, () -> startCall(message, MemberOptions.QUORUM_TIMEOUT_MILLIS));
+        }
+        return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
+    }
+
+    void closeChannel() {
+        channel.shutdownNow();
+    }
+
+    /**
+     * Starts the call when the previous append of the term has succeeded, and fails with it otherwise. JRaft sends
+     * several appends at once, concurrent calls reorder them, and the follower rejects one that comes early.
+     */
+    private synchronized CompletableFuture<Message> enqueueAppend(
+            long term, MemberMessage message, long timeoutMillis) {
+        CompletableFuture<Message> response = lastAppend.isDone() || term != lastAppendTerm
+                ? startCall(message, timeoutMillis)
+                : lastAppend.thenCompose(_ -> startCall(message, timeoutMillis));
+        lastAppend = response;
+        lastAppendTerm = term;
+        return response;
+    }
+
+    private static CompletableFuture<Message> limitCalls(Semaphore permits, Supplier<CompletableFuture<Message>> call) {
+        if (!permits.tryAcquire()) {
+            return CompletableFuture.failedFuture(new IOException("too many outstanding requests"));
+        }
+        return call.get().whenComplete((_, _) -> permits.release());
+    }
+
+    private CompletableFuture<Message> startCall(MemberMessage message, long timeoutMillis) {
+        var response = new CompletableFuture<Message>();
+        CallOptions options = CallOptions.DEFAULT
+                .withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS)
+                .withExecutor(MoreExecutors.directExecutor());
+        // In the context of an inbound call, the end of that call would cancel this one.
+        Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
+                channel.newCall(MemberMessages.EXCHANGE_METHOD, options), message, new ResponseObserver(response)));
+        return response;
+    }
+
+    private final class ResponseObserver implements StreamObserver<MemberMessage> {
+        private final CompletableFuture<Message> response;
+
+        ResponseObserver(CompletableFuture<Message> response) {
+            this.response = response;
+        }
+
+        @Override
+        public void onNext(MemberMessage message) {
+            try {
+                response.complete(MemberMessages.decodeMessage(message));
+            } catch (IOException e) {
+                response.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            lastFailureNanos = System.nanoTime();
+            response.completeExceptionally(failure);
+        }
+
+        @Override
+        public void onCompleted() {
+            if (!response.isDone()) {
+                response.completeExceptionally(new IOException("the call ended without a response"));
+            }
+        }
+    }
+}

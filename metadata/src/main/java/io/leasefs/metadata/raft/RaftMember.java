@@ -1,0 +1,198 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.wire.ProbeResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running JRaft node with its storage, transport and vote gate, and the thread that does their periodic work. */
+final class RaftMember implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(RaftMember.class);
+    private static final String GROUP_ID = "metadata";
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+    private static final int HANDOVER_INTERVAL_ROUND_COUNT = 20;
+
+    private final MemberContext context;
+    private final StoredState state;
+    private final VoteGate gate;
+    private final PeerTransport transport;
+    private final ImageScheduler imageScheduler;
+    private final AdmissionControl admissionControl;
+    private final StateMachineBridge bridge;
+    private final NodeImpl node;
+    private final LogManager logManager;
+    private final ScheduledExecutorService maintenanceThread;
+    private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
+    private long roundCount;
+
+    /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
+    RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
+        this.context = context;
+        state = StoredState.openState(context, stateMachine);
+        gate = new VoteGate(context.address(), context.getPeerAddresses(), state.getCondition());
+        transport = new PeerTransport(context, gate);
+        imageScheduler = new ImageScheduler(context, state.getImageStore());
+        admissionControl = new AdmissionControl(context, imageScheduler);
+        admissionControl.measureDiskSpace();
+        bridge = new StateMachineBridge(context, stateMachine, state, imageScheduler);
+        maintenanceThread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-maintenance"));
+        PeerId peerId = PeerId.parsePeer(context.address());
+        NodeManager.getInstance().addAddress(peerId.getEndpoint());
+        node = new NodeImpl(GROUP_ID, peerId);
+        var options = new MemberOptions(context, state, bridge, transport);
+        if (!node.init(options)) {
+            throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
+        }
+        logManager = getLogManager(node);
+        Configuration storedMembers = node.getCurrentConf();
+        if (!storedMembers.getPeerSet().equals(options.getInitialConf().getPeerSet())) {
+            close();
+            throw new IOException("data directory %s belongs to the group %s, not to the metadata addresses %s"
+                    .formatted(context.dataDirectory(), storedMembers, context.memberAddresses()));
+        }
+    }
+
+    /** JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit. */
+    private static LogManager getLogManager(NodeImpl node) {
+        try {
+            Field field = NodeImpl.class.getDeclaredField("logManager");
+            field.setAccessible(true);
+            return (LogManager) field.get(node);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    /** Lets the member lead, once the state machine can reach it through the edit log, and starts to probe. */
+    void activateMember() {
+        bridge.allowLeadership();
+        maintenanceThread.scheduleWithFixedDelay(
+                this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    NodeImpl getNode() {
+        return node;
+    }
+
+    VoteGate getGate() {
+        return gate;
+    }
+
+    AdmissionControl getAdmissionControl() {
+        return admissionControl;
+    }
+
+    String getLeaderAddress() {
+        return bridge.getLeaderAddress();
+    }
+
+    ProbeResponse answerProbe() {
+        return gate.createResponse(state.getTerm(), getLastPosition(false))
+                .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .build();
+    }
+
+    void requestImageVerification() {
+        imageScheduler.requestVerification();
+    }
+
+    /** Adds this member's state to {@code status}, without waiting for any of JRaft's locks. */
+    void describeMember(MetadataServerStatus.Builder status) {
+        status.setIsLeader(bridge.isLeader())
+                .setLeaderAddress(bridge.getLeaderAddress())
+                .setTerm(state.getTerm())
+                .setAppliedIndex(bridge.getAppliedIndex());
+        if (status.getLeaderAddress().isEmpty()) {
+            gate.findAlert(lastSeenPosition).ifPresent(status::addAlerts);
+        }
+        status.addAllAlerts(admissionControl.getAlerts());
+    }
+
+    private LogPosition getLastPosition(boolean waitsForSync) {
+        LogId id = logManager.getLastLogId(waitsForSync);
+        return new LogPosition(id.getTerm(), id.getIndex());
+    }
+
+    private void runMaintenance() {
+        try {
+            lastSeenPosition = getLastPosition(false);
+            if (!gate.isOpen()) {
+                probePeers();
+            }
+            if (state.isIncomplete() && gate.isCaughtUp(state.getTerm(), getLastPosition(true))) {
+                state.markComplete();
+            }
+            imageScheduler.startImageIfDue(node);
+            state.getLog().purgeSegments();
+            admissionControl.measureDiskSpace();
+            if (++roundCount % HANDOVER_INTERVAL_ROUND_COUNT == 0
+                    && bridge.isLeader()
+                    && !admissionControl.hasDiskSpace()) {
+                handOverLeadership();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
+    }
+
+    private void probePeers() {
+        gate.finishRound();
+        for (String peer : context.getPeerAddresses()) {
+            transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response));
+        }
+    }
+
+    /**
+     * Asks the first peer that reports free space and a current log to start an election. JRaft's own transfer is
+     * avoided because, if it times out, it restarts this member's leadership in the same term.
+     */
+    private void handOverLeadership() {
+        var hasSuccessor = new AtomicBoolean();
+        long term = state.getTerm();
+        long lastIndex = lastSeenPosition.index();
+        for (String peer : context.getPeerAddresses()) {
+            transport.probePeer(peer).thenAccept(response -> {
+                if (response.getHasDiskSpace()
+                        && response.getLastLogIndex() >= lastIndex
+                        && !hasSuccessor.getAndSet(true)) {
+                    logger.warn("The disk is nearly full; handing leadership to {}", peer);
+                    TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
+                            .setGroupId(GROUP_ID)
+                            .setServerId(context.address())
+                            .setPeerId(peer)
+                            .setTerm(term)
+                            .build();
+                    transport.sendRequest(peer, request, MemberOptions.QUORUM_TIMEOUT_MILLIS);
+                }
+            });
+        }
+    }
+
+    /** Stops the node. The event loop must still run. */
+    @Override
+    public void close() {
+        maintenanceThread.close();
+        bridge.forbidLeadership();
+        var shutdown = new CompletableFuture<Status>();
+        node.shutdown(shutdown::complete);
+        shutdown.join();
+        imageScheduler.close();
+        transport.close();
+    }
+}

@@ -1,0 +1,19 @@
+package io.leasefs.metadata.raft;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The operations of a member's disk whose failure the member must handle. */
+interface StorageDevice {
+    StorageDevice LOCAL = new StorageDevice() {};
+
+    default void syncLogSegment(FileChannel channel) throws IOException {
+        channel.force(false);
+    }
+
+    default long getUsableBytes(Path directory) throws IOException {
+        return Files.getFileStore(directory).getUsableSpace();
+    }
+}

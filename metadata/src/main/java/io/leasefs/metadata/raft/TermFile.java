@@ -1,0 +1,80 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** The current term and vote. Unlike JRaft's own file it has a checksum, and it is not rewritten at shutdown. */
+final class TermFile implements RaftMetaStorage {
+    private final Path file;
+    private final Consumer<Throwable> onFatalError;
+    private volatile long term;
+    private volatile PeerId votedFor = PeerId.emptyPeer();
+
+    /** Reads {@code file}, and throws if it is missing or damaged. */
+    TermFile(Path file, Consumer<Throwable> onFatalError) throws IOException {
+        this.file = file;
+        this.onFatalError = onFatalError;
+        var input = new DataInputStream(new ByteArrayInputStream(DurableFiles.readChecksummedFile(file)));
+        term = input.readLong();
+        String candidate = input.readUTF();
+        if (!candidate.isEmpty()) {
+            votedFor = PeerId.parsePeer(candidate);
+        }
+    }
+
+    static void writeFile(Path file, long term, PeerId votedFor) throws IOException {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        output.writeLong(term);
+        output.writeUTF(votedFor.isEmpty() ? "" : votedFor.toString());
+        DurableFiles.writeChecksummedFile(file, output.toByteArray());
+    }
+
+    @Override
+    public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+        try {
+            writeFile(file, newTerm, candidate);
+        } catch (IOException e) {
+            onFatalError.accept(e);
+            return false;
+        }
+        term = newTerm;
+        votedFor = candidate.copy();
+        return true;
+    }
+
+    @Override
+    public boolean setTerm(long newTerm) {
+        return setTermAndVotedFor(newTerm, votedFor);
+    }
+
+    @Override
+    public boolean setVotedFor(PeerId candidate) {
+        return setTermAndVotedFor(term, candidate);
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public PeerId getVotedFor() {
+        return votedFor;
+    }
+
+    @Override
+    public boolean init(RaftMetaStorageOptions options) {
+        return true;
+    }
+
+    @Override
+    public void shutdown() {}
+}

@@ -1,0 +1,221 @@
+package io.leasefs.metadata.raft;
+
+import static io.leasefs.metadata.raft.TestGroup.waitUntil;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A real member on a loopback port, with a disk and a network that a test can break. It can be restarted. */
+final class TestMember implements StorageDevice {
+    private static final String CLUSTER_ID = "test-cluster";
+
+    final String address;
+    final Path directory;
+    volatile ListStateMachine stateMachine = new ListStateMachine();
+    volatile Throwable fatalError;
+    volatile boolean isIsolated;
+    volatile long usableBytes = Long.MAX_VALUE;
+    /** Runs in place of the next sync of the log. */
+    final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
+
+    private final TestGroup group;
+    private EventLoopPool loopPool;
+    private SocketNetwork network;
+    private RaftEditLog log;
+
+    TestMember(TestGroup group, String address, Path directory) {
+        this.group = group;
+        this.address = address;
+        this.directory = directory;
+    }
+
+    void start() throws IOException {
+        Files.createDirectories(directory);
+        stateMachine = new ListStateMachine();
+        fatalError = null;
+        loopPool = new EventLoopPool("test-loop", 1, (_, failure) -> recordFatalError(failure));
+        network = new SocketNetwork(CLUSTER_ID);
+        log = new RaftEditLog(new MemberContext(
+                address,
+                group.getAddresses(),
+                directory,
+                group.limits,
+                getLoop(),
+                peer -> new PartitionedChannel(network.createControlChannel(peer), group.getMember(peer)),
+                this,
+                ListStateMachine::parseImage,
+                this::recordFatalError));
+        network.bindControlPlane(address, List.of(log.createService()));
+        log.start(stateMachine);
+    }
+
+    /** Keeps the first failure, at which a server process halts. */
+    private synchronized void recordFatalError(Throwable failure) {
+        if (fatalError == null) {
+            fatalError = failure;
+        }
+    }
+
+    /** Stops the member without notifying its peers, as a crash does. */
+    void stop() {
+        if (isRunning()) {
+            stateMachine.imageRelease.complete(null);
+            network.close();
+            log.close();
+            loopPool.close();
+            log = null;
+            stateMachine.leaderTerm = 0;
+        }
+    }
+
+    boolean isRunning() {
+        return log != null;
+    }
+
+    boolean isLeader() {
+        return stateMachine.leaderTerm > 0;
+    }
+
+    EventLoop getLoop() {
+        return loopPool.getLoops().getFirst();
+    }
+
+    /** Returns null once this member has applied {@code entry}, or else the failure. */
+    Failure proposeEntry(long term, String entry) {
+        var failure = new AtomicReference<Failure>();
+        getLoop().execute(() -> log.appendEntry(term, ByteString.copyFromUtf8(entry), failure::set));
+        waitUntil("the proposal ends", () -> failure.get() != null || stateMachine.entries.contains(entry));
+        return failure.get();
+    }
+
+    Failure proposeEntry(String entry) {
+        return proposeEntry(stateMachine.leaderTerm, entry);
+    }
+
+    /** Returns the entries that a linearizable read sees, or nothing if its barrier fails. */
+    CompletableFuture<Optional<List<String>>> readEntries() {
+        var result = new CompletableFuture<Optional<List<String>>>();
+        getLoop()
+                .execute(() -> log.awaitReadBarrier(isConfirmed -> result.complete(
+                        isConfirmed ? Optional.of(List.copyOf(stateMachine.entries)) : Optional.empty())));
+        return result;
+    }
+
+    MetadataServerStatus getStatus() {
+        return CompletableFuture.supplyAsync(log::getStatus, getLoop()).join();
+    }
+
+    Optional<Alert> findAlert(String kind) {
+        return getStatus().getAlertsList().stream()
+                .filter(alert -> alert.getKind().equals(kind))
+                .findAny();
+    }
+
+    void overrideVoteGate() {
+        CompletableFuture.runAsync(log::overrideVoteGate, getLoop()).join();
+    }
+
+    List<Path> listFiles(String subdirectory) {
+        try {
+            return DurableFiles.listDirectory(directory.resolve(subdirectory));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Optional<Path> findImage() {
+        return listFiles("raft/images").stream()
+                .filter(path -> ImageStore.parseSnapshotIndex(path) > 0)
+                .max(Comparator.comparingLong(ImageStore::parseSnapshotIndex))
+                .map(snapshot -> snapshot.resolve(ImageStore.IMAGE_FILE));
+    }
+
+    long getLogSizeBytes() {
+        return listFiles("raft/log").stream()
+                .mapToLong(path -> path.toFile().length())
+                .sum();
+    }
+
+    boolean hasPurgedLog() {
+        return !listFiles("raft/log").getFirst().endsWith("0000000000000000001.log");
+    }
+
+    @Override
+    public void syncLogSegment(FileChannel channel) throws IOException {
+        Objects.requireNonNullElse(nextSync.getAndSet(null), StorageDevice.LOCAL)
+                .syncLogSegment(channel);
+    }
+
+    @Override
+    public long getUsableBytes(Path path) {
+        return usableBytes;
+    }
+
+    /** Expires every call while either end is isolated. */
+    private final class PartitionedChannel extends ManagedChannel {
+        private final ManagedChannel channel;
+        private final TestMember peer;
+
+        PartitionedChannel(ManagedChannel channel, TestMember peer) {
+            this.channel = channel;
+            this.peer = peer;
+        }
+
+        @Override
+        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+            return channel.newCall(
+                    method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
+        }
+
+        @Override
+        public String authority() {
+            return channel.authority();
+        }
+
+        @Override
+        public ManagedChannel shutdown() {
+            return channel.shutdown();
+        }
+
+        @Override
+        public ManagedChannel shutdownNow() {
+            return channel.shutdownNow();
+        }
+
+        @Override
+        public boolean isShutdown() {
+            return channel.isShutdown();
+        }
+
+        @Override
+        public boolean isTerminated() {
+            return channel.isTerminated();
+        }
+
+        @Override
+        public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+            return channel.awaitTermination(timeout, unit);
+        }
+    }
+}
