@@ -1,0 +1,343 @@
+package io.leasefs.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.math.LongMath;
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.client.write.WriterGroup;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.config.Addresses;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.MakeDirectory;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RecoveryTicket;
+import io.leasefs.protocol.wire.Rename;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * The non-blocking client, which takes all time, randomness and I/O from the given loops and network. Any thread may
+ * call it. Futures fail with a {@link LeaseFsException} and complete on a loop, so their callbacks must not block.
+ * {@link LeaseFsClient} describes the operations.
+ */
+public final class AsyncClient {
+    /** How long a listing waits for the visible length of an open file. */
+    private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
+
+    private final ClientConfig config;
+    private final List<ClientLoop> loops;
+    private final MetadataClient metadata;
+    private final MemoryBudget writeBudget;
+    private final MemoryBudget readAheadBudget;
+    private final List<WriterGroup> writerGroups = new ArrayList<>();
+    private final List<ReaderGroup> readerGroups = new ArrayList<>();
+    private final AtomicInteger writerCount = new AtomicInteger();
+    private final AtomicInteger readerCount = new AtomicInteger();
+    private final AtomicBoolean isClosing = new AtomicBoolean();
+    private final CompletableFuture<Void> closeResult = new CompletableFuture<>();
+
+    /** Creates a client that connects on first use. Streams are spread over {@code eventLoops}. */
+    public AsyncClient(List<? extends EventLoop> eventLoops, Network network, ClientConfig config) {
+        this(eventLoops, network, PooledByteBufAllocator.DEFAULT, config);
+    }
+
+    /** Creates a client that takes the buffers of its packets from {@code allocator}. */
+    public AsyncClient(
+            List<? extends EventLoop> eventLoops, Network network, ByteBufAllocator allocator, ClientConfig config) {
+        checkArgument(!eventLoops.isEmpty(), "eventLoops is empty");
+        this.config = config;
+        this.loops = eventLoops.stream()
+                .map(loop -> new ClientLoop(loop, network, allocator))
+                .toList();
+        this.metadata = new MetadataClient(
+                loops.get(0),
+                network,
+                config.metadataAddresses(),
+                config.operationTimeout(),
+                session -> writerGroups.forEach(WriterGroup::checkSessions));
+        this.writeBudget = new MemoryBudget(config.clientBufferBytes());
+        this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
+        var writeSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
+        var readSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
+        for (ClientLoop loop : loops) {
+            writerGroups.add(new WriterGroup(
+                    loop,
+                    metadata,
+                    writeBudget,
+                    writeSuspects,
+                    config.streamBufferBytes(),
+                    config.flushTimeout(),
+                    () -> writerGroups.forEach(WriterGroup::startReclaiming)));
+            readerGroups.add(new ReaderGroup(
+                    loop, metadata, readAheadBudget, readSuspects, config.operationTimeout(), config.readAheadBytes()));
+        }
+    }
+
+    public CompletableFuture<AsyncWriter> createFile(String path) {
+        return createFile(path, CreateOptions.DEFAULT);
+    }
+
+    public CompletableFuture<AsyncWriter> createFile(String path, CreateOptions options) {
+        return callWithPath(
+                path,
+                validPath -> openWriter(
+                        validPath,
+                        EditRequest.newBuilder()
+                                .setCreate(CreateFile.newBuilder()
+                                        .setPath(validPath)
+                                        .setOverwrite(options.overwrite())
+                                        .setCreateParents(options.createParents())
+                                        .setPublishOnClose(options.publishOnClose()))));
+    }
+
+    public CompletableFuture<AsyncWriter> appendFile(String path) {
+        return callWithPath(
+                path,
+                validPath -> openWriter(validPath, EditRequest.newBuilder().setAppendPath(validPath)));
+    }
+
+    public CompletableFuture<AsyncReader> openFile(String path) {
+        return callWithPath(path, validPath -> pickReaderGroup().openReader(validPath));
+    }
+
+    public CompletableFuture<FileStatus> getStatus(String path) {
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder().setStatPath(validPath))
+                        .thenApply(MetadataResponse::getStatus)
+                        .thenCompose(inode -> inode.getIsOpen()
+                                ? pickReaderGroup().resolveStatus(inode.getInodeId(), config.operationTimeout())
+                                : CompletableFuture.completedFuture(inode))
+                        .thenApply(inode -> FileStatus.fromInode(validPath, inode, false)));
+    }
+
+    public CompletableFuture<ListingPage> listDirectoryPage(
+            String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
+        checkArgument(maxEntryCount >= 0, "maxEntryCount %s is negative", maxEntryCount);
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder()
+                                .setList(ListDirectory.newBuilder()
+                                        .setPath(validPath)
+                                        .setStartAfterName(startAfterName)
+                                        .setMaxEntryCount(maxEntryCount)
+                                        .setIncludeHealth(includeHealth)))
+                        .thenCompose(response -> resolveEntries(validPath, response.getListing())));
+    }
+
+    public CompletableFuture<List<FileStatus>> listDirectory(String path) {
+        return collectPages(path, "", new ArrayList<>());
+    }
+
+    public CompletableFuture<Void> createDirectory(String path, boolean createParents) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(EditRequest.newBuilder()
+                        .setMakeDirectory(
+                                MakeDirectory.newBuilder().setPath(validPath).setCreateParents(createParents))));
+    }
+
+    public CompletableFuture<Void> renamePath(String sourcePath, String targetPath, boolean overwrite) {
+        return callWithPath(
+                sourcePath,
+                validSource -> callWithPath(
+                        targetPath,
+                        validTarget -> applyEdit(EditRequest.newBuilder()
+                                .setRename(Rename.newBuilder()
+                                        .setSourcePath(validSource)
+                                        .setTargetPath(validTarget)
+                                        .setOverwrite(overwrite)))));
+    }
+
+    public CompletableFuture<Void> deletePath(String path, boolean recursive) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(EditRequest.newBuilder()
+                        .setDelete(Delete.newBuilder().setPath(validPath).setRecursive(recursive))));
+    }
+
+    public CompletableFuture<Boolean> startLeaseRecovery(String path) {
+        return revokeLease(path)
+                .thenCompose(ticket -> RecoveryWait.fetchStatus(metadata, ticket)
+                        .thenApply(status -> RecoveryWait.isRecoveryOver(ticket, status)));
+    }
+
+    public CompletableFuture<Long> recoverLease(String path) {
+        ClientLoop loop = loops.get(0);
+        return revokeLease(path)
+                .thenCompose(ticket -> loop.submit(result ->
+                        new RecoveryWait(loop, metadata, path, ticket, config.operationTimeout(), result).start()));
+    }
+
+    public CompletableFuture<List<ChunkLocation>> getChunkLocations(String path, long offset, long length) {
+        checkArgument(offset >= 0 && length >= 0, "offset %s or length %s is negative", offset, length);
+        return openFile(path).thenCompose(reader -> {
+            var result = new CompletableFuture<List<ChunkLocation>>();
+            long endOffset = Math.min(reader.getLength(), LongMath.saturatedAdd(offset, length));
+            collectLocations(reader, offset, endOffset, new ArrayList<>(), result);
+            return result;
+        });
+    }
+
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return metadata.callLeader(createStatusRequest()).thenApply(MetadataResponse::getClusterStatus);
+    }
+
+    public CompletableFuture<ClusterStatus> getServerStatus(String address) {
+        return metadata.callServer(Addresses.validateAddress(address), createStatusRequest())
+                .thenApply(MetadataResponse::getClusterStatus);
+    }
+
+    public CompletableFuture<Void> runAdminCommand(AdminRequest command) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setAdmin(command))
+                .thenAccept(response -> {});
+    }
+
+    public CompletableFuture<Void> runAdminCommand(String address, AdminRequest command) {
+        return metadata.callServer(
+                        Addresses.validateAddress(address),
+                        MetadataRequest.newBuilder().setAdmin(command))
+                .thenAccept(response -> {});
+    }
+
+    /** Returns the memory that unacknowledged writes and read-ahead hold. */
+    public long getBufferedBytes() {
+        return writeBudget.getUsedBytes() + readAheadBudget.getUsedBytes();
+    }
+
+    /** Aborts open writers, fails pending calls and closes the session and the connections. Idempotent. */
+    public CompletableFuture<Void> close() {
+        if (isClosing.compareAndSet(false, true)) {
+            CompletableFuture.allOf(
+                            writerGroups.stream().map(WriterGroup::closeWriters).toArray(CompletableFuture[]::new))
+                    .thenCompose(ignored -> metadata.close())
+                    .thenCompose(ignored -> CompletableFuture.allOf(
+                            loops.stream().map(ClientLoop::close).toArray(CompletableFuture[]::new)))
+                    .whenComplete((ignored, error) -> closeResult.complete(null));
+        }
+        return closeResult.copy();
+    }
+
+    private static <T> CompletableFuture<T> callWithPath(
+            String path, Function<String, CompletableFuture<T>> operation) {
+        try {
+            return operation.apply(FilePath.parse(path).toString());
+        } catch (LeaseFsException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+    }
+
+    private static MetadataRequest.Builder createStatusRequest() {
+        return MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
+        return writerGroups
+                .get(Math.floorMod(writerCount.getAndIncrement(), loops.size()))
+                .openWriter(path, edit);
+    }
+
+    private ReaderGroup pickReaderGroup() {
+        return readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size()));
+    }
+
+    private CompletableFuture<Void> applyEdit(EditRequest.Builder edit) {
+        CompletableFuture<MetadataClient.EditOutcome> outcome = metadata.applyEdit(edit);
+        CompletableFuture<Void> result = outcome.thenAccept(ignored -> {});
+        result.whenComplete((ignored, error) -> outcome.cancel(false));
+        return result;
+    }
+
+    private CompletableFuture<RecoveryTicket> revokeLease(String path) {
+        return callWithPath(
+                path,
+                validPath -> metadata.applyEdit(EditRequest.newBuilder().setRecoverPath(validPath))
+                        .thenApply(outcome -> outcome.result().getRecovery()));
+    }
+
+    private CompletableFuture<ListingPage> resolveEntries(String path, DirectoryPage page) {
+        String prefix = path.endsWith("/") ? path : path + "/";
+        List<CompletableFuture<FileStatus>> entries = page.getEntriesList().stream()
+                .map(inode -> resolveEntry(page.getIsDirectory() ? prefix + inode.getName() : path, inode))
+                .toList();
+        return CompletableFuture.allOf(entries.toArray(CompletableFuture[]::new))
+                .thenApply(ignored -> new ListingPage(
+                        entries.stream().map(CompletableFuture::join).toList(),
+                        page.getHasMore(),
+                        page.getIsDirectory()));
+    }
+
+    private CompletableFuture<FileStatus> resolveEntry(String path, InodeStatus inode) {
+        if (!inode.getIsOpen()) {
+            return CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false));
+        }
+        return pickReaderGroup()
+                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
+                .handle((resolved, error) -> error == null
+                        ? FileStatus.fromInode(
+                                path,
+                                resolved.toBuilder()
+                                        .setHealth(inode.getHealth())
+                                        .build(),
+                                false)
+                        : FileStatus.fromInode(path, inode, true));
+    }
+
+    private CompletableFuture<List<FileStatus>> collectPages(
+            String path, String startAfterName, List<FileStatus> entries) {
+        return listDirectoryPage(path, startAfterName, 0, false).thenCompose(page -> {
+            entries.addAll(page.entries());
+            return page.hasMore()
+                    ? collectPages(path, entries.get(entries.size() - 1).getName(), entries)
+                    : CompletableFuture.completedFuture(entries);
+        });
+    }
+
+    private static void collectLocations(
+            AsyncReader reader,
+            long offset,
+            long endOffset,
+            List<ChunkLocation> locations,
+            CompletableFuture<List<ChunkLocation>> result) {
+        if (offset >= endOffset) {
+            result.complete(locations);
+            return;
+        }
+        reader.locateOffset(offset).whenComplete((extent, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+                return;
+            }
+            // Open extents may overlap, and the locations must not.
+            long startOffset = locations.isEmpty() ? extent.startOffset() : offset;
+            locations.add(new ChunkLocation(
+                    extent.chunkIndex(), startOffset, extent.endOffset(), extent.pipelineId() != 0, extent.servers()));
+            collectLocations(reader, extent.endOffset(), endOffset, locations, result);
+        });
+    }
+}

@@ -1,0 +1,192 @@
+package io.leasefs.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.protocol.config.Addresses;
+import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a client.
+ *
+ * @param operationTimeout how long a namespace call or a read retries before it fails
+ * @param flushTimeout how long a writer waits without an acknowledgement before its stream fails
+ * @param streamBufferBytes the unacknowledged bytes of one writer above which its writes wait
+ * @param clientBufferBytes the same for all writers together, and separately the limit of all read-ahead
+ * @param readAheadBytes the most that one sequential reader fetches ahead
+ */
+public record ClientConfig(
+        String clusterId,
+        List<String> metadataAddresses,
+        Duration operationTimeout,
+        Duration flushTimeout,
+        long streamBufferBytes,
+        long clientBufferBytes,
+        long readAheadBytes,
+        int ioThreadCount) {
+
+    private static final String CLUSTER_ID = "cluster.id";
+    private static final String METADATA_ADDRESSES = "metadata.addresses";
+    private static final String OPERATION_TIMEOUT = "operation.timeout";
+    private static final String FLUSH_TIMEOUT = "flush.timeout";
+    private static final String STREAM_BUFFER_SIZE = "stream.buffer.size";
+    private static final String CLIENT_BUFFER_SIZE = "client.buffer.size";
+    private static final String READ_AHEAD_SIZE = "read.ahead.size";
+    private static final String IO_THREADS = "io.threads";
+    private static final int MAX_IO_THREAD_COUNT = 256;
+
+    public ClientConfig {
+        metadataAddresses = List.copyOf(metadataAddresses);
+        metadataAddresses.forEach(Addresses::validateAddress);
+        checkSetting(!clusterId.isEmpty(), CLUSTER_ID, "must not be empty");
+        checkSetting(!metadataAddresses.isEmpty(), METADATA_ADDRESSES, "must not be empty");
+        checkSetting(operationTimeout.toNanos() > 0, OPERATION_TIMEOUT, "must be positive");
+        checkSetting(flushTimeout.toNanos() > 0, FLUSH_TIMEOUT, "must be positive");
+        checkSetting(streamBufferBytes > 0, STREAM_BUFFER_SIZE, "must be positive");
+        checkSetting(clientBufferBytes > 0, CLIENT_BUFFER_SIZE, "must be positive");
+        checkSetting(readAheadBytes >= 0, READ_AHEAD_SIZE, "must not be negative");
+        checkSetting(
+                ioThreadCount >= 1 && ioThreadCount <= MAX_IO_THREAD_COUNT,
+                IO_THREADS,
+                "must be between 1 and " + MAX_IO_THREAD_COUNT);
+    }
+
+    /** Returns the default settings for a cluster. */
+    public static ClientConfig create(String clusterId, List<String> metadataAddresses) {
+        Runtime runtime = Runtime.getRuntime();
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                Duration.ofSeconds(60),
+                Duration.ofSeconds(60),
+                16 << 20,
+                // The JVM's limit on direct memory defaults to its maximum heap size.
+                Math.min(512 << 20, runtime.maxMemory() / 4),
+                8 << 20,
+                Math.min(8, runtime.availableProcessors()));
+    }
+
+    /** Reads a properties file. */
+    public static ClientConfig load(Path path) throws ConfigException {
+        PropertiesFile file = PropertiesFile.load(
+                path,
+                List.of(
+                        CLUSTER_ID,
+                        METADATA_ADDRESSES,
+                        OPERATION_TIMEOUT,
+                        FLUSH_TIMEOUT,
+                        STREAM_BUFFER_SIZE,
+                        CLIENT_BUFFER_SIZE,
+                        READ_AHEAD_SIZE,
+                        IO_THREADS));
+        ClientConfig defaults = create(file.getString(CLUSTER_ID), file.getAddresses(METADATA_ADDRESSES));
+        try {
+            return new ClientConfig(
+                    defaults.clusterId,
+                    defaults.metadataAddresses,
+                    file.getDuration(OPERATION_TIMEOUT, defaults.operationTimeout),
+                    file.getDuration(FLUSH_TIMEOUT, defaults.flushTimeout),
+                    file.getSize(STREAM_BUFFER_SIZE, defaults.streamBufferBytes),
+                    file.getSize(CLIENT_BUFFER_SIZE, defaults.clientBufferBytes),
+                    file.getSize(READ_AHEAD_SIZE, defaults.readAheadBytes),
+                    file.getInteger(IO_THREADS, defaults.ioThreadCount));
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
+        }
+    }
+
+    /** Reads the file that {@code LEASEFS_CONFIG} names, else that of the default local cluster. */
+    public static ClientConfig loadDefault() throws ConfigException {
+        String configuredPath = System.getenv("LEASEFS_CONFIG");
+        if (configuredPath != null && !configuredPath.isEmpty()) {
+            return load(Path.of(configuredPath));
+        }
+        Path defaultPath = Path.of(System.getProperty("user.home"), ".leasefs", "cluster", "client.properties");
+        if (Files.notExists(defaultPath)) {
+            throw new ConfigException(
+                    defaultPath
+                            + " does not exist. Set LEASEFS_CONFIG to a client configuration file, or run \"leasefs cluster start\".");
+        }
+        return load(defaultPath);
+    }
+
+    public ClientConfig withOperationTimeout(Duration timeout) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                timeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount);
+    }
+
+    public ClientConfig withFlushTimeout(Duration timeout) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                timeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount);
+    }
+
+    public ClientConfig withStreamBufferBytes(long byteCount) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                byteCount,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount);
+    }
+
+    public ClientConfig withClientBufferBytes(long byteCount) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                byteCount,
+                readAheadBytes,
+                ioThreadCount);
+    }
+
+    public ClientConfig withReadAheadBytes(long byteCount) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                byteCount,
+                ioThreadCount);
+    }
+
+    public ClientConfig withIoThreadCount(int threadCount) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                threadCount);
+    }
+
+    private static void checkSetting(boolean isValid, String key, String requirement) {
+        checkArgument(isValid, "setting \"%s\" %s", key, requirement);
+    }
+}

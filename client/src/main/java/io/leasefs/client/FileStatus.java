@@ -1,0 +1,47 @@
+package io.leasefs.client;
+
+import io.leasefs.protocol.wire.FileHealth;
+import io.leasefs.protocol.wire.InodeStatus;
+
+/**
+ * The state of a file or directory.
+ *
+ * @param length the visible length, unless {@code isLengthLowerBound}
+ * @param isLengthLowerBound set only in a listing, for an open file whose chunk servers did not answer in time
+ * @param isOpen a writer holds the lease, or the file is in recovery
+ * @param chunkCount every chunk index issued so far, empty and open chunks included
+ * @param health all zero, except in a listing that includes health
+ */
+public record FileStatus(
+        String path,
+        long inodeId,
+        boolean isDirectory,
+        long length,
+        boolean isLengthLowerBound,
+        boolean isOpen,
+        boolean isRecovering,
+        long modificationTimeMillis,
+        int chunkCount,
+        long chunkSizeBytes,
+        FileHealth health) {
+
+    static FileStatus fromInode(String path, InodeStatus inode, boolean isLengthLowerBound) {
+        return new FileStatus(
+                path,
+                inode.getInodeId(),
+                inode.getIsDirectory(),
+                inode.getLength(),
+                isLengthLowerBound,
+                inode.getIsOpen(),
+                inode.getIsRecovering(),
+                inode.getModificationTimeMillis(),
+                inode.getChunkCount(),
+                inode.getChunkSizeBytes(),
+                inode.getHealth());
+    }
+
+    /** Returns the last path component, or the empty string for the root. */
+    public String getName() {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+}

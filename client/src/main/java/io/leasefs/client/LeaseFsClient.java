@@ -1,0 +1,146 @@
+package io.leasefs.client;
+
+import static io.leasefs.client.BlockingCalls.waitForResult;
+
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A thread-safe, blocking client of one cluster. One instance serves any number of files.
+ *
+ * <p>Calls retry through a failover, and an edit takes effect at most once. They fail with a {@link
+ * io.leasefs.protocol.error.LeaseFsException}, or with an {@link java.io.InterruptedIOException} if the thread is
+ * interrupted; an interrupted edit may still take effect.
+ */
+public final class LeaseFsClient implements Closeable {
+    private final EventLoopPool loops;
+    private final SocketNetwork network;
+    private final AsyncClient client;
+    private boolean isClosed;
+
+    private LeaseFsClient(ClientConfig config) {
+        this.loops = new EventLoopPool(BlockingCalls.IO_THREAD_NAME, config.ioThreadCount());
+        this.network = new SocketNetwork(config.clusterId());
+        this.client = new AsyncClient(loops.getLoops(), network, config);
+    }
+
+    /** Returns a client that connects on first use. */
+    public static LeaseFsClient connect(ClientConfig config) {
+        return new LeaseFsClient(config);
+    }
+
+    /** Returns the non-blocking view of this client, which shares its session and connections. */
+    public AsyncClient getAsyncClient() {
+        return client;
+    }
+
+    /** Creates a file that must not exist, in a directory that must. */
+    public LeaseFsOutputStream createFile(String path) throws IOException {
+        return createFile(path, CreateOptions.DEFAULT);
+    }
+
+    public LeaseFsOutputStream createFile(String path, CreateOptions options) throws IOException {
+        return new LeaseFsOutputStream(waitForResult(client.createFile(path, options)));
+    }
+
+    /** Opens a closed file for writing at its end. An open one fails with a {@code LeaseHeldException}. */
+    public LeaseFsOutputStream appendFile(String path) throws IOException {
+        return new LeaseFsOutputStream(waitForResult(client.appendFile(path)));
+    }
+
+    /** Opens a file for reading. The stream covers every flush that completed before this call. */
+    public LeaseFsInputStream openFile(String path) throws IOException {
+        return new LeaseFsInputStream(waitForResult(client.openFile(path)));
+    }
+
+    /** Returns the status of a path. The length of an open file is its visible length. */
+    public FileStatus getStatus(String path) throws IOException {
+        return waitForResult(client.getStatus(path));
+    }
+
+    /** Returns all entries of a directory in ascending name order, or the file at {@code path}. */
+    public List<FileStatus> listDirectory(String path) throws IOException {
+        return waitForResult(client.listDirectory(path));
+    }
+
+    /**
+     * Returns one page of a directory.
+     *
+     * @param startAfterName the empty string for the first page
+     * @param maxEntryCount 0 for the server's limit
+     */
+    public ListingPage listDirectoryPage(String path, String startAfterName, int maxEntryCount, boolean includeHealth)
+            throws IOException {
+        return waitForResult(client.listDirectoryPage(path, startAfterName, maxEntryCount, includeHealth));
+    }
+
+    /** Creates a directory. With {@code createParents}, also its ancestors, and an existing directory is no error. */
+    public void createDirectory(String path, boolean createParents) throws IOException {
+        waitForResult(client.createDirectory(path, createParents));
+    }
+
+    /** Renames atomically. {@code targetPath} is the full new path. Open streams are not disturbed. */
+    public void renamePath(String sourcePath, String targetPath, boolean overwrite) throws IOException {
+        waitForResult(client.renamePath(sourcePath, targetPath, overwrite));
+    }
+
+    /** Deletes a file or directory, and revokes the leases of the files that it deletes. */
+    public void deletePath(String path, boolean recursive) throws IOException {
+        waitForResult(client.deletePath(path, recursive));
+    }
+
+    /** Revokes the lease of a file, if it has one, and returns whether the file has already been closed. */
+    public boolean startLeaseRecovery(String path) throws IOException {
+        return waitForResult(client.startLeaseRecovery(path));
+    }
+
+    /** Revokes the lease of a file, if it has one, waits until the file is closed, and returns its length. */
+    public long recoverLease(String path) throws IOException {
+        return waitForResult(client.recoverLease(path));
+    }
+
+    /** Returns the chunks that hold the visible bytes of the range, in offset order. */
+    public List<ChunkLocation> getChunkLocations(String path, long offset, long length) throws IOException {
+        return waitForResult(client.getChunkLocations(path, offset, length));
+    }
+
+    /** Returns the leader's view of the cluster. */
+    public ClusterStatus getClusterStatus() throws IOException {
+        return waitForResult(client.getClusterStatus());
+    }
+
+    /** Returns the view of the metadata server at {@code address}, which needs no leader. Not retried. */
+    public ClusterStatus getServerStatus(String address) throws IOException {
+        return waitForResult(client.getServerStatus(address));
+    }
+
+    /** Runs an operator's command at the leader. */
+    public void runAdminCommand(AdminRequest command) throws IOException {
+        waitForResult(client.runAdminCommand(command));
+    }
+
+    /** Runs an operator's command at the metadata server at {@code address}. Not retried. */
+    public void runAdminCommand(String address, AdminRequest command) throws IOException {
+        waitForResult(client.runAdminCommand(address, command));
+    }
+
+    /**
+     * Closes the client, within about 8 s even if no server responds. Streams that are still open are aborted, not
+     * flushed, so their files close at a flush point.
+     */
+    @Override
+    public synchronized void close() {
+        BlockingCalls.checkNotIoThread();
+        if (!isClosed) {
+            isClosed = true;
+            client.close().join();
+            network.close();
+            loops.close();
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package io.leasefs.client.metadata;
+
+import io.leasefs.client.runtime.CappedStopwatch;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers calls to the current leader and retries them. Confined to one loop.
+ *
+ * <p>Calls go only to a server that has answered a ping as the leader, so an edit that found no leader is known not
+ * to have been applied. While a call is late, all servers are pinged in parallel, and the calls move to whichever
+ * answers as the leader; no timeout has to expire first. Without calls there are no timers and no pings, and only
+ * the leader's connection stays open.
+ */
+final class LeaderChannel implements MetadataPeer.Listener {
+    private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long PROBE_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
+
+    /** Renewals are not urgent, and every idle client sends them. */
+    private static final long RENEWAL_PROBE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long HANDSHAKE_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MAX_CALL_COUNT = 1 << 18;
+    private static final int MAX_PEER_COUNT = 32;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final CappedStopwatch clock;
+    private final Map<String, MetadataPeer> peers = new LinkedHashMap<>();
+    private final Set<MetadataCall> calls = new LinkedHashSet<>();
+    private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
+    private @Nullable MetadataPeer leader;
+    private EventLoop.@Nullable Timer tickTimer;
+    private long lastCallId;
+    private long lastProbeNanos = -MAX_PROBE_INTERVAL_NANOS;
+    private boolean isClosed;
+
+    LeaderChannel(EventLoop loop, Network network, List<String> addresses) {
+        this.loop = loop;
+        this.network = network;
+        this.clock = new CappedStopwatch(loop, TICK_NANOS);
+        addresses.forEach(address -> peers.put(address, new MetadataPeer(loop, network, address, this)));
+    }
+
+    /** Completes the call with the leader's response, which may hold a failure, or fails it. */
+    void startCall(MetadataCall call) {
+        if (isClosed) {
+            call.fail(Failures.createClientClosed());
+            return;
+        }
+        if (calls.size() >= MAX_CALL_COUNT) {
+            call.fail(createOverload(calls.size()));
+            return;
+        }
+        call.startNanos = clock.getElapsedNanos();
+        calls.add(call);
+        if (tickTimer == null) {
+            tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
+        }
+        if (leader != null) {
+            sendCall(leader, call);
+        } else {
+            probePeers(TICK_NANOS);
+        }
+    }
+
+    static LeaseFsException createOverload(int callCount) {
+        return LeaseFsException.create(ErrorCode.UNAVAILABLE, "the client has %d pending metadata calls", callCount);
+    }
+
+    void close() {
+        isClosed = true;
+        peers.values().forEach(MetadataPeer::disconnect);
+        List<MetadataCall> pendingCalls = List.copyOf(calls);
+        calls.clear();
+        pendingCalls.forEach(call -> call.fail(Failures.createClientClosed()));
+    }
+
+    @Override
+    public void onPingResponse(MetadataPeer peer, MetadataResponse response) {
+        if (response.hasFailure()) {
+            handleNotLeader(peer, response.getLeaderAddress());
+        } else if (!peer.equals(leader)) {
+            if (leader != null) {
+                leader.disconnect();
+            }
+            forgetLeader();
+            leader = peer;
+            calls.forEach(call -> sendCall(peer, call));
+        }
+    }
+
+    @Override
+    public void onCallResponse(MetadataPeer peer, MetadataResponse response) {
+        MetadataCall call = callsInFlight.remove(response.getCallId());
+        if (call == null) {
+            return;
+        }
+        call.callId = 0;
+        ErrorCode code = response.getFailure().getCode();
+        if (code == ErrorCode.NOT_LEADER) {
+            handleNotLeader(peer, response.getLeaderAddress());
+            probePeers(TICK_NANOS);
+        } else if (code != ErrorCode.UNAVAILABLE) {
+            calls.remove(call);
+            if (!call.result.complete(response) && call.lateResultHandler != null) {
+                call.lateResultHandler.accept(response);
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnect(MetadataPeer peer) {
+        if (peer.equals(leader)) {
+            forgetLeader();
+        }
+        if (peers.values().stream().anyMatch(MetadataPeer::hasRejectedHandshake)
+                && peers.values().stream().noneMatch(MetadataPeer::hasResponded)) {
+            failRejectedCalls();
+        }
+    }
+
+    /** One wrong address must not fail calls that the other servers would serve, so those get a moment to respond. */
+    private void failRejectedCalls() {
+        boolean haveAllFailed = peers.values().stream().allMatch(MetadataPeer::hasFailed);
+        for (MetadataCall call : List.copyOf(calls)) {
+            if (call.timeoutNanos != MetadataCall.NO_TIMEOUT
+                    && (haveAllFailed || clock.getElapsedNanos() - call.startNanos > HANDSHAKE_GRACE_NANOS)) {
+                call.fail(LeaseFsException.create(
+                        ErrorCode.HANDSHAKE_REJECTED,
+                        "the metadata servers reject this client; check cluster.id and metadata.addresses: %s",
+                        describePeers()));
+            }
+        }
+    }
+
+    private void handleNotLeader(MetadataPeer peer, String leaderAddress) {
+        if (peer.equals(leader)) {
+            forgetLeader();
+        }
+        if (!leaderAddress.isEmpty() && !peers.containsKey(leaderAddress) && peers.size() < MAX_PEER_COUNT) {
+            var newPeer = new MetadataPeer(loop, network, leaderAddress, this);
+            peers.put(leaderAddress, newPeer);
+            newPeer.sendPing(++lastCallId, clock.getElapsedNanos());
+        }
+    }
+
+    private void forgetLeader() {
+        leader = null;
+        callsInFlight.clear();
+        calls.forEach(call -> call.callId = 0);
+    }
+
+    private void sendCall(MetadataPeer peer, MetadataCall call) {
+        if (isAbandoned(call)) {
+            return;
+        }
+        call.callId = ++lastCallId;
+        call.attemptCount++;
+        call.sendNanos = clock.getElapsedNanos();
+        callsInFlight.put(call.callId, call);
+        peer.send(call.request.setCallId(call.callId).build());
+    }
+
+    private static boolean isAbandoned(MetadataCall call) {
+        return call.result.isDone() && (call.lateResultHandler == null || !call.isPossiblyApplied());
+    }
+
+    private void probePeers(long minIntervalNanos) {
+        long nowNanos = clock.getElapsedNanos();
+        if (nowNanos - lastProbeNanos >= minIntervalNanos) {
+            lastProbeNanos = nowNanos;
+            peers.values().forEach(peer -> peer.sendPing(++lastCallId, nowNanos));
+        }
+    }
+
+    private void handleTick() {
+        long nowNanos = clock.getElapsedNanos();
+        long probeIntervalNanos = Long.MAX_VALUE;
+        for (MetadataCall call : List.copyOf(calls)) {
+            long waitNanos = nowNanos - call.startNanos;
+            if (waitNanos >= call.timeoutNanos && !call.result.isDone()) {
+                call.fail(LeaseFsException.create(
+                        ErrorCode.TIMEOUT,
+                        "no metadata leader served the request within %s; tried %s",
+                        Units.formatDuration(Duration.ofNanos(call.timeoutNanos)),
+                        describePeers()));
+            }
+            if (isAbandoned(call)) {
+                calls.remove(call);
+                callsInFlight.remove(call.callId);
+                continue;
+            }
+            if (leader != null && call.callId == 0 && nowNanos - call.sendNanos >= RETRY_DELAY_NANOS) {
+                sendCall(leader, call);
+            }
+            probeIntervalNanos = Math.min(probeIntervalNanos, computeProbeInterval(call, waitNanos));
+        }
+        probePeers(probeIntervalNanos);
+        if (calls.isEmpty()) {
+            tickTimer = null;
+            peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
+        } else {
+            tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
+        }
+    }
+
+    private long computeProbeInterval(MetadataCall call, long waitNanos) {
+        if (call.request.hasRenewSessionId()) {
+            return waitNanos < RENEWAL_PROBE_DELAY_NANOS ? Long.MAX_VALUE : RENEWAL_PROBE_DELAY_NANOS;
+        }
+        if (leader != null && waitNanos < PROBE_DELAY_NANOS) {
+            return Long.MAX_VALUE;
+        }
+        return Math.min(waitNanos / 8, MAX_PROBE_INTERVAL_NANOS);
+    }
+
+    private String describePeers() {
+        return peers.values().stream().map(MetadataPeer::describeState).collect(Collectors.joining(", "));
+    }
+}

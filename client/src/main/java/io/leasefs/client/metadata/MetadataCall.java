@@ -1,0 +1,53 @@
+package io.leasefs.client.metadata;
+
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request to the leader, across all of its attempts. */
+final class MetadataCall {
+    static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+    final MetadataRequest.Builder request;
+    final long timeoutNanos;
+
+    /** Completing this future from outside, by cancellation for example, stops the retries. */
+    final CompletableFuture<MetadataResponse> result;
+
+    /** If set, an edit that may have been applied is retried past its timeout, and its late result goes here. */
+    @Nullable
+    Consumer<MetadataResponse> lateResultHandler;
+
+    /** The id of the attempt in flight, or 0. */
+    long callId;
+
+    int attemptCount;
+    long startNanos;
+    long sendNanos;
+
+    MetadataCall(MetadataRequest.Builder request, long timeoutNanos, CompletableFuture<MetadataResponse> result) {
+        this.request = request;
+        this.timeoutNanos = timeoutNanos;
+        this.result = result;
+    }
+
+    /** Returns whether an attempt whose response is unknown may have changed the namespace. */
+    boolean isPossiblyApplied() {
+        return request.hasEdit() && attemptCount > 0;
+    }
+
+    /** Gives up. If the edit may have been applied, the failure is {@code OUTCOME_UNKNOWN}. */
+    void fail(LeaseFsException cause) {
+        result.completeExceptionally(
+                isPossiblyApplied()
+                        ? LeaseFsException.create(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "the operation may or may not have taken effect: %s",
+                                cause.getMessage())
+                        : cause);
+    }
+}

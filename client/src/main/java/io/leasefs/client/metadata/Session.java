@@ -1,0 +1,154 @@
+package io.leasefs.client.metadata;
+
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SessionGrant;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One session at the metadata servers. It numbers edits, so that each takes effect once however often it is retried,
+ * and renews itself, which keeps its leases. Confined to the metadata loop, except for its public methods.
+ */
+public final class Session {
+    private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
+    private static final int MAX_QUEUED_EDIT_COUNT = 1 << 18;
+
+    private final EventLoop loop;
+    private final LeaderChannel channel;
+    private final SessionGrant grant;
+    private final Consumer<Session> expiryHandler;
+
+    /** In ascending order. */
+    private final Set<Long> pendingRequestIds = new LinkedHashSet<>();
+
+    private final Deque<MetadataCall> queuedEdits = new ArrayDeque<>();
+    private long lastRequestId;
+    private EventLoop.Timer renewalTimer;
+    private boolean isAdmitting;
+    private boolean isClosed;
+    private volatile boolean isExpired;
+
+    Session(EventLoop loop, LeaderChannel channel, SessionGrant grant, Consumer<Session> expiryHandler) {
+        this.loop = loop;
+        this.channel = channel;
+        this.grant = grant;
+        this.expiryHandler = expiryHandler;
+        this.renewalTimer = scheduleRenewal();
+    }
+
+    public long getChunkSizeBytes() {
+        return grant.getChunkSizeBytes();
+    }
+
+    /** Returns whether the leader has reported that this session, and every lease of it, is gone. */
+    public boolean isExpired() {
+        return isExpired;
+    }
+
+    /** Sends an edit, as soon as the window of request ids has room for it. */
+    void startEdit(MetadataCall call) {
+        if (queuedEdits.size() >= MAX_QUEUED_EDIT_COUNT) {
+            call.fail(LeaderChannel.createOverload(queuedEdits.size()));
+            return;
+        }
+        queuedEdits.add(call);
+        admitEdits();
+    }
+
+    /** Stops the renewals, and returns the request that revokes the session's leases. */
+    MetadataRequest.Builder close() {
+        isClosed = true;
+        renewalTimer.cancel();
+        while (!queuedEdits.isEmpty()) {
+            queuedEdits.remove().fail(Failures.createClientClosed());
+        }
+        return MetadataRequest.newBuilder().setCloseSessionId(grant.getSessionId());
+    }
+
+    /** Returns whether {@code response} says that this session is gone, and records that. */
+    boolean detectExpiry(MetadataResponse response) {
+        if (response.getFailure().getCode() != ErrorCode.SESSION_EXPIRED) {
+            return false;
+        }
+        if (!isExpired) {
+            isExpired = true;
+            renewalTimer.cancel();
+            expiryHandler.accept(this);
+        }
+        return true;
+    }
+
+    private void admitEdits() {
+        if (isAdmitting) {
+            return;
+        }
+        isAdmitting = true;
+        while (!queuedEdits.isEmpty() && lastRequestId + 1 < getLowestPendingId() + Protocols.MAX_PENDING_EDITS) {
+            sendEdit(queuedEdits.remove());
+        }
+        isAdmitting = false;
+    }
+
+    private long getLowestPendingId() {
+        return pendingRequestIds.isEmpty()
+                ? lastRequestId + 1
+                : pendingRequestIds.iterator().next();
+    }
+
+    private void sendEdit(MetadataCall call) {
+        long requestId = ++lastRequestId;
+        pendingRequestIds.add(requestId);
+        call.request
+                .getEditBuilder()
+                .setSessionId(grant.getSessionId())
+                .setRequestId(requestId)
+                .setLowestPendingRequestId(getLowestPendingId());
+        Consumer<MetadataResponse> lateResultHandler = call.lateResultHandler;
+        if (lateResultHandler != null) {
+            call.lateResultHandler = response -> {
+                finishEdit(requestId);
+                lateResultHandler.accept(response);
+            };
+        }
+        call.result.whenComplete((response, error) -> {
+            // The leader must keep the recorded result while the channel still retries the edit.
+            if (error == null || lateResultHandler == null || !call.isPossiblyApplied()) {
+                finishEdit(requestId);
+            }
+        });
+        channel.startCall(call);
+    }
+
+    private void finishEdit(long requestId) {
+        pendingRequestIds.remove(requestId);
+        admitEdits();
+    }
+
+    private EventLoop.Timer scheduleRenewal() {
+        long intervalNanos = Duration.ofMillis(grant.getLeaseTimeoutMillis()).toNanos() / RENEWALS_PER_LEASE_TIMEOUT;
+        return loop.schedule(intervalNanos - loop.getRandom().nextLong(intervalNanos / 4 + 1), this::renewSession);
+    }
+
+    private void renewSession() {
+        var call = new MetadataCall(
+                MetadataRequest.newBuilder().setRenewSessionId(grant.getSessionId()),
+                MetadataCall.NO_TIMEOUT,
+                new CompletableFuture<>());
+        call.result.whenComplete((response, error) -> {
+            if (!isClosed && (error != null || !detectExpiry(response)) && !isExpired) {
+                renewalTimer = scheduleRenewal();
+            }
+        });
+        channel.startCall(call);
+    }
+}

@@ -1,0 +1,244 @@
+package io.leasefs.client.read;
+
+import io.leasefs.client.runtime.Backoff;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Deadline;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.read.ReadListener;
+import io.leasefs.protocol.read.VerifiedPackets;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReportBadReplica;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches one range below the visible length, extent by extent. A replica that fails is followed by the next at
+ * once, and one that is late by a hedged read; the first intact response wins. When the replicas are exhausted, the
+ * extent is located again, until the operation timeout. Confined to the group's loop.
+ */
+final class BlockFetch implements ClientLoop.Operation {
+    /** How often every replica must fail its checksum before the damage is taken to be on disk, not in transit. */
+    private static final int MAX_CORRUPT_ROUND_COUNT = 3;
+
+    private final ReaderGroup group;
+    private final EventLoop loop;
+    private final AsyncReader reader;
+    private final long endOffset;
+    private final CompletableFuture<Block> result;
+    private final Block block;
+    private final Backoff backoff;
+    private @Nullable Round round;
+    private EventLoop.@Nullable Timer timer;
+    private EventLoop.@Nullable Timer deadline;
+    private String lastProblem = "no server has reported a replica";
+    private int corruptRoundCount;
+    private boolean isFinished;
+
+    BlockFetch(
+            ReaderGroup group, AsyncReader reader, long startOffset, long endOffset, CompletableFuture<Block> result) {
+        this.group = group;
+        this.loop = group.getLoop().getEventLoop();
+        this.reader = reader;
+        this.endOffset = endOffset;
+        this.result = result;
+        this.block = new Block(startOffset);
+        this.backoff = new Backoff(loop, Duration.ofMillis(5), Duration.ofMillis(500));
+    }
+
+    void start() {
+        group.getLoop().addOperation(this);
+        locateNextExtent();
+    }
+
+    @Override
+    public void fail(LeaseFsException cause) {
+        if (!isFinished) {
+            finishFetch();
+            block.release();
+            result.completeExceptionally(cause);
+        }
+    }
+
+    private void locateNextExtent() {
+        if (result.isDone() || reader.isClosed()) {
+            fail(AsyncReader.createClosedError());
+            return;
+        }
+        long offset = block.getEndOffset();
+        Extent extent = reader.getLayout().findExtent(offset);
+        if (extent != null) {
+            startRound(extent);
+            return;
+        }
+        group.getLoop()
+                .handleResult(
+                        reader.listExtent(offset),
+                        located -> {
+                            // A late response of an earlier round may have moved the fetch on.
+                            if (!isFinished && round == null && offset == block.getEndOffset()) {
+                                startRound(located);
+                            }
+                        },
+                        this::fail);
+    }
+
+    private void startRound(Extent extent) {
+        round = new Round(extent);
+        round.readNextReplica();
+    }
+
+    private void acceptPackets(VerifiedPackets packets, long limitOffset) {
+        block.addPackets(packets, limitOffset);
+        endRound();
+        if (block.getEndOffset() < endOffset) {
+            locateNextExtent();
+            return;
+        }
+        finishFetch();
+        if (!result.complete(block)) {
+            block.release();
+        }
+    }
+
+    private void endRound() {
+        round = null;
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    private void finishFetch() {
+        isFinished = true;
+        endRound();
+        if (deadline != null) {
+            deadline.cancel();
+        }
+        group.getLoop().removeOperation(this);
+    }
+
+    private LeaseFsException createError(ErrorCode code) {
+        return LeaseFsException.create(
+                code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
+    }
+
+    /** One pass over the replicas of one extent. */
+    private final class Round {
+        private final Extent extent;
+        private final long offset = block.getEndOffset();
+        private final long limitOffset;
+        private final List<ServerEndpoint> servers;
+        private int requestCount;
+        private int failureCount;
+        private int mismatchCount;
+
+        Round(Extent extent) {
+            this.extent = extent;
+            this.limitOffset = Math.min(endOffset, extent.endOffset());
+            this.servers = new ArrayList<>(extent.servers());
+            servers.removeIf(server -> server.getAddress().isEmpty());
+            // One reader stays with one replica per chunk, and different readers spread over the replicas.
+            Collections.rotate(servers, reader.getReplicaRotation() + extent.chunkIndex());
+            Map<Long, Long> scores = new HashMap<>();
+            servers.forEach(server ->
+                    scores.put(server.getStorageId(), group.getSuspects().getScore(List.of(server))));
+            servers.sort(Comparator.comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L)));
+        }
+
+        void readNextReplica() {
+            if (timer != null) {
+                timer.cancel();
+            }
+            if (requestCount == servers.size()) {
+                relocateExtent();
+                return;
+            }
+            ServerEndpoint server = servers.get(requestCount++);
+            sendRead(server);
+            timer = loop.schedule(group.getHedgeTimeout().getTimeoutNanos(requestCount - 1), () -> {
+                group.getSuspects().recordDelay(List.of(server));
+                // If all replicas are merely slow, another round would only add to their load.
+                if (requestCount < servers.size() || failureCount > 0) {
+                    readNextReplica();
+                }
+            });
+        }
+
+        private void sendRead(ServerEndpoint server) {
+            long startNanos = loop.getNanoTime();
+            ReadRequest.Builder request = ReadRequest.newBuilder()
+                    .setFileId(reader.getFileId())
+                    .setChunkIndex(extent.chunkIndex())
+                    .setPipelineId(extent.pipelineId())
+                    .setVersion(extent.version())
+                    .setOffset(offset)
+                    .setLength((int) (limitOffset - offset));
+            group.getLoop().getReadPool().readPackets(server.getAddress(), request, new ReadListener() {
+                @Override
+                public void onPackets(VerifiedPackets packets) {
+                    if (!isFinished && offset == block.getEndOffset()) {
+                        group.getHedgeTimeout().recordLatency(loop.getNanoTime() - startNanos);
+                        group.getSuspects().recordResponse(List.of(server));
+                        acceptPackets(packets, limitOffset);
+                    }
+                }
+
+                @Override
+                public void onFailure(Failure failure) {
+                    handleFailure(server, failure);
+                }
+            });
+        }
+
+        private void handleFailure(ServerEndpoint server, Failure failure) {
+            if (failure.getCode() == ErrorCode.CHECKSUM_MISMATCH) {
+                mismatchCount++;
+                group.getMetadata()
+                        .callLeader(MetadataRequest.newBuilder()
+                                .setReportBadReplica(ReportBadReplica.newBuilder()
+                                        .setFileId(reader.getFileId())
+                                        .setChunkIndex(extent.chunkIndex())
+                                        .setStorageId(server.getStorageId())));
+            } else if (failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+                group.getSuspects().recordFailure(server.getStorageId());
+            }
+            if (equals(round)) {
+                failureCount++;
+                lastProblem =
+                        "chunk %d on %s: %s".formatted(extent.chunkIndex(), server.getAddress(), failure.getMessage());
+                readNextReplica();
+            }
+        }
+
+        private void relocateExtent() {
+            if (mismatchCount > 0
+                    && mismatchCount == servers.size()
+                    && ++corruptRoundCount >= MAX_CORRUPT_ROUND_COUNT) {
+                fail(createError(ErrorCode.CHECKSUM_MISMATCH));
+                return;
+            }
+            endRound();
+            reader.getLayout().removeExtent(extent);
+            timer = backoff.scheduleRetry(BlockFetch.this::locateNextExtent);
+            if (deadline == null) {
+                deadline = new Deadline(
+                        loop,
+                        group.getOperationTimeout().toNanos(),
+                        () -> fail(createError(
+                                corruptRoundCount > 0 ? ErrorCode.CHECKSUM_MISMATCH : ErrorCode.REPLICA_UNAVAILABLE)));
+            }
+        }
+    }
+}

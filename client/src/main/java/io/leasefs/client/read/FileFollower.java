@@ -1,0 +1,77 @@
+package io.leasefs.client.read;
+
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ListChunks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Completes waits for new data from the flush points that the heads push. Confined to the group's loop. */
+final class FileFollower implements FileObserver.Listener {
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private record Waiter(long offset, CompletableFuture<Long> result) {}
+
+    private final ReaderGroup group;
+    private final long fileId;
+    private final FileLayout layout;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private @Nullable FileObserver observer;
+    private long lastWaitNanos;
+
+    FileFollower(ReaderGroup group, long fileId, FileLayout layout) {
+        this.group = group;
+        this.fileId = fileId;
+        this.layout = layout;
+    }
+
+    void waitForData(long offset, CompletableFuture<Long> result) {
+        if (layout.getLength() > offset) {
+            result.complete(layout.getLength());
+            return;
+        }
+        waiters.removeIf(waiter -> waiter.result.isDone());
+        waiters.add(new Waiter(offset, result));
+        if (observer == null) {
+            ListChunks.Builder request =
+                    ListChunks.newBuilder().setFileId(fileId).setMaxChunkCount(ReaderGroup.CHUNK_PAGE_SIZE);
+            observer = new FileObserver(group, layout, request, this);
+            observer.startFollowing();
+        }
+    }
+
+    @Override
+    public void onObservation(FileObserver.Observation observation) {
+        boolean isFileOpen = observation.status().getIsOpen();
+        long nowNanos = group.getLoop().getEventLoop().getNanoTime();
+        if (!waiters.isEmpty()) {
+            lastWaitNanos = nowNanos;
+        }
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (!isFileOpen || layout.getLength() > waiter.offset || waiter.result.isDone()) {
+                waiters.remove(waiter);
+                waiter.result.complete(layout.getLength());
+            }
+        }
+        if (!isFileOpen || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {
+            stopObserver();
+        }
+    }
+
+    @Override
+    public void onFailure(LeaseFsException cause) {
+        stopObserver();
+        List<Waiter> failedWaiters = List.copyOf(waiters);
+        waiters.clear();
+        failedWaiters.forEach(waiter -> waiter.result.completeExceptionally(cause));
+    }
+
+    private void stopObserver() {
+        if (observer != null) {
+            observer.stop();
+            observer = null;
+        }
+    }
+}

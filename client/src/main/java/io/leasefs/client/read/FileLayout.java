@@ -1,0 +1,88 @@
+package io.leasefs.client.read;
+
+import io.leasefs.protocol.wire.ChunkList;
+import io.leasefs.protocol.wire.SealedChunk;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a reader knows about its file: a visible length, and a bounded cache of extents. Confined to the reader's
+ * loop, except for the length and the open flag.
+ *
+ * <p>Invariant: an extent ends at or below a length that was visible in the epoch of its chunk list. Recovery may cut
+ * the bytes after that, and a new append would put different bytes at the same offsets.
+ */
+final class FileLayout {
+    private static final int MAX_SEALED_EXTENT_COUNT = 16_384;
+
+    private final TreeMap<Long, Extent> sealedExtents = new TreeMap<>();
+    private final TreeMap<Integer, Extent> openExtents = new TreeMap<>();
+    private volatile long length;
+    private volatile boolean isFileOpen;
+
+    long getLength() {
+        return length;
+    }
+
+    boolean isFileOpen() {
+        return isFileOpen;
+    }
+
+    /** Adds what an observation shows, up to {@code provenLength}. */
+    void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
+        if (sealedExtents.size() > MAX_SEALED_EXTENT_COUNT) {
+            sealedExtents.clear();
+        }
+        for (SealedChunk chunk : list.getSealedChunksList()) {
+            long endOffset = Math.min(chunk.getEndOffset(), provenLength);
+            if (chunk.getStartOffset() < endOffset) {
+                sealedExtents.put(
+                        chunk.getStartOffset(),
+                        new Extent(
+                                chunk.getChunkIndex(),
+                                chunk.getStartOffset(),
+                                endOffset,
+                                0,
+                                chunk.getVersion(),
+                                chunk.getLocationsList()));
+            }
+        }
+        openExtents
+                .keySet()
+                .removeIf(chunkIndex ->
+                        list.getOpenChunksList().stream().noneMatch(chunk -> chunk.getChunkIndex() == chunkIndex));
+        for (OpenChunkWatch watch : watches) {
+            Extent extent = watch.findExtent(provenLength);
+            if (extent != null) {
+                openExtents.merge(
+                        extent.chunkIndex(),
+                        extent,
+                        (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
+            }
+        }
+        length = Math.max(length, provenLength);
+        isFileOpen = list.getStatus().getIsOpen();
+    }
+
+    @Nullable
+    Extent findExtent(long offset) {
+        Map.Entry<Long, Extent> sealedEntry = sealedExtents.floorEntry(offset);
+        if (sealedEntry != null && sealedEntry.getValue().containsOffset(offset)) {
+            return sealedEntry.getValue();
+        }
+        // Open extents overlap after a switch. The later chunk is the one whose servers responded.
+        for (Extent extent : openExtents.descendingMap().values()) {
+            if (extent.containsOffset(offset)) {
+                return extent;
+            }
+        }
+        return null;
+    }
+
+    void removeExtent(Extent extent) {
+        sealedExtents.remove(extent.startOffset(), extent);
+        openExtents.remove(extent.chunkIndex(), extent);
+    }
+}

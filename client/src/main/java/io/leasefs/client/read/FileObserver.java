@@ -1,0 +1,247 @@
+package io.leasefs.client.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.client.runtime.Backoff;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Deadline;
+import io.leasefs.protocol.VisibleLength;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ChunkList;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListChunks;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.OpenChunk;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a file's chunks, watches the open ones, and lists again until it is stopped. Every list and view is obtained
+ * after the observer started, so the first exact length is linearizable. Views of a chunk are discarded as soon as a
+ * list no longer shows it as open. Confined to the group's loop.
+ */
+final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operation {
+    private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    record Observation(InodeStatus status, VisibleLength visibleLength) {
+        boolean isExact() {
+            return visibleLength.isExact();
+        }
+    }
+
+    interface Listener {
+        /** Follows every list and view, after the layout was updated. */
+        void onObservation(Observation observation);
+
+        /** Reports that the observer has stopped. */
+        void onFailure(LeaseFsException cause);
+    }
+
+    private final ReaderGroup group;
+    private final EventLoop loop;
+    private final FileLayout layout;
+    private final ListChunks.Builder request;
+    private final Listener listener;
+    private final Backoff backoff;
+    private Map<Integer, OpenChunkWatch> watches = new LinkedHashMap<>();
+    private ChunkList list = ChunkList.getDefaultInstance();
+
+    /** The length that was known to be visible before {@link #list} was requested. */
+    private long priorLength;
+
+    private @Nullable CompletableFuture<MetadataResponse> listCall;
+    private EventLoop.@Nullable Timer listTimer;
+    private EventLoop.@Nullable Timer deadline;
+    private boolean isFollowing;
+    private boolean isListUrgent;
+    private boolean isStopped;
+
+    FileObserver(ReaderGroup group, FileLayout layout, ListChunks.Builder request, Listener listener) {
+        this.group = group;
+        this.loop = group.getLoop().getEventLoop();
+        this.layout = layout;
+        this.request = request;
+        this.listener = listener;
+        this.backoff = new Backoff(loop, Duration.ofMillis(10), Duration.ofMillis(250));
+    }
+
+    /** Observes until {@code extractor} returns a value, {@code timeout} passes or {@code result} is cancelled. */
+    static <T> void observeUntil(
+            ReaderGroup group,
+            FileLayout layout,
+            ListChunks.Builder request,
+            Duration timeout,
+            CompletableFuture<T> result,
+            Function<Observation, @Nullable T> extractor) {
+        var listener = new Listener() {
+            private @Nullable FileObserver observer;
+
+            @Override
+            public void onObservation(Observation observation) {
+                T value = extractor.apply(observation);
+                if (value != null || result.isDone()) {
+                    requireNonNull(observer).stop();
+                    result.complete(value);
+                }
+            }
+
+            @Override
+            public void onFailure(LeaseFsException cause) {
+                result.completeExceptionally(cause);
+            }
+        };
+        var observer = new FileObserver(group, layout, request, listener);
+        listener.observer = observer;
+        observer.startWithTimeout(timeout);
+    }
+
+    /** Starts to follow the end of the file, without a timeout. */
+    void startFollowing() {
+        isFollowing = true;
+        group.getLoop().addOperation(this);
+        listChunks();
+    }
+
+    void stop() {
+        isStopped = true;
+        group.getLoop().removeOperation(this);
+        watches.values().forEach(OpenChunkWatch::close);
+        cancelListTimer();
+        if (deadline != null) {
+            deadline.cancel();
+        }
+        if (listCall != null) {
+            listCall.cancel(false);
+        }
+    }
+
+    @Override
+    public void fail(LeaseFsException cause) {
+        if (!isStopped) {
+            stop();
+            listener.onFailure(cause);
+        }
+    }
+
+    @Override
+    public void onViewChanged(boolean hasStopped) {
+        if (hasStopped) {
+            backoff.reset();
+        }
+        publishObservation(hasStopped);
+    }
+
+    private void startWithTimeout(Duration timeout) {
+        group.getLoop().addOperation(this);
+        deadline = new Deadline(loop, timeout.toNanos(), () -> {
+            // Without any list, the metadata call's own timeout names the servers that it tried.
+            if (list.hasStatus() || timeout.compareTo(group.getOperationTimeout()) < 0) {
+                fail(createTimeout(timeout));
+            }
+        });
+        listChunks();
+    }
+
+    private LeaseFsException createTimeout(Duration timeout) {
+        return LeaseFsException.create(
+                ErrorCode.TIMEOUT,
+                "the end of open file \"%s\" could not be determined within %s; waiting for the seal of %s",
+                list.getStatus().getName(),
+                Units.formatDuration(timeout),
+                watches.values().stream()
+                        .filter(watch -> !watch.isReceiving())
+                        .map(OpenChunkWatch::describeChunk)
+                        .toList());
+    }
+
+    private void listChunks() {
+        listTimer = null;
+        isListUrgent = false;
+        long knownLength = layout.getLength();
+        if (isFollowing) {
+            request.setOffset(Math.max(0, knownLength - 1));
+        }
+        listCall = group.getMetadata().callLeader(MetadataRequest.newBuilder().setListChunks(request));
+        group.getLoop()
+                .handleResult(
+                        listCall,
+                        response -> handleList(response.getChunkList(), knownLength),
+                        this::handleListFailure);
+    }
+
+    private void handleListFailure(LeaseFsException cause) {
+        listCall = null;
+        if (!isStopped && isFollowing && cause.getCode() == ErrorCode.TIMEOUT && countReceivingChunks() > 0) {
+            listChunks();
+        } else {
+            fail(cause);
+        }
+    }
+
+    private void handleList(ChunkList newList, long knownLength) {
+        listCall = null;
+        if (isStopped) {
+            return;
+        }
+        list = newList;
+        priorLength = knownLength;
+        long fileId = list.getStatus().getInodeId();
+        request.setFileId(fileId);
+        Map<Integer, OpenChunkWatch> previousWatches = watches;
+        watches = new LinkedHashMap<>();
+        for (OpenChunk chunk : list.getOpenChunksList()) {
+            OpenChunkWatch watch = previousWatches.remove(chunk.getChunkIndex());
+            if (watch == null) {
+                watch = new OpenChunkWatch(group, fileId, chunk, this);
+                backoff.reset();
+            }
+            watches.put(chunk.getChunkIndex(), watch);
+            watch.startQueries();
+        }
+        previousWatches.values().forEach(OpenChunkWatch::close);
+        publishObservation(false);
+    }
+
+    private void publishObservation(boolean hasChunkStopped) {
+        VisibleLength visibleLength = VisibleLength.computeLength(
+                list.getStatus().getLength(),
+                watches.values().stream().map(OpenChunkWatch::getViews).toList());
+        layout.addObservation(list, watches.values(), Math.max(priorLength, visibleLength.length()));
+        listener.onObservation(new Observation(list.getStatus(), visibleLength));
+        if (!isStopped) {
+            scheduleList(hasChunkStopped || visibleLength.certainty() == VisibleLength.Certainty.OUTDATED_LIST);
+        }
+    }
+
+    /** A follower that watches a chunk and a reserve after it misses no switch, so it lists rarely. */
+    private void scheduleList(boolean isListOutdated) {
+        boolean isUrgent = isListOutdated || !isFollowing || countReceivingChunks() < 2;
+        if (listCall != null || (listTimer != null && isUrgent == isListUrgent)) {
+            return;
+        }
+        cancelListTimer();
+        isListUrgent = isUrgent;
+        listTimer = isUrgent
+                ? backoff.scheduleRetry(this::listChunks)
+                : loop.schedule(IDLE_LIST_INTERVAL_NANOS, this::listChunks);
+    }
+
+    private long countReceivingChunks() {
+        return watches.values().stream().filter(OpenChunkWatch::isReceiving).count();
+    }
+
+    private void cancelListTimer() {
+        if (listTimer != null) {
+            listTimer.cancel();
+            listTimer = null;
+        }
+    }
+}

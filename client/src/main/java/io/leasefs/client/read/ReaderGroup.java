@@ -1,0 +1,104 @@
+package io.leasefs.client.read;
+
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.runtime.AdaptiveTimeout;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListChunks;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** What the readers of one loop share. The budget and the suspects are shared with the other loops too. */
+public final class ReaderGroup {
+    /** The longest chunk list that a reader requests, and the unit in which it pages through a file. */
+    static final int CHUNK_PAGE_SIZE = 256;
+
+    private final ClientLoop loop;
+    private final MetadataClient metadata;
+    private final MemoryBudget readAheadBudget;
+    private final SuspectList suspects;
+    private final Duration operationTimeout;
+    private final long readAheadBytes;
+    private final AdaptiveTimeout hedgeTimeout = new AdaptiveTimeout(Duration.ofMillis(50));
+
+    public ReaderGroup(
+            ClientLoop loop,
+            MetadataClient metadata,
+            MemoryBudget readAheadBudget,
+            SuspectList suspects,
+            Duration operationTimeout,
+            long readAheadBytes) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.readAheadBudget = readAheadBudget;
+        this.suspects = suspects;
+        this.operationTimeout = operationTimeout;
+        this.readAheadBytes = readAheadBytes;
+    }
+
+    /** Returns a reader that knows the file's visible length. Any thread may call it. */
+    public CompletableFuture<AsyncReader> openReader(String path) {
+        return loop.submit(result -> {
+            var layout = new FileLayout();
+            ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
+            FileObserver.observeUntil(
+                    this,
+                    layout,
+                    request,
+                    operationTimeout,
+                    result,
+                    observation -> observation.isExact()
+                            ? new AsyncReader(this, observation.status().getInodeId(), layout)
+                            : null);
+        });
+    }
+
+    /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
+    public CompletableFuture<InodeStatus> resolveStatus(long fileId, Duration timeout) {
+        return loop.submit(result -> {
+            ListChunks.Builder request =
+                    ListChunks.newBuilder().setFileId(fileId).setMaxChunkCount(1);
+            FileObserver.observeUntil(
+                    this,
+                    new FileLayout(),
+                    request,
+                    timeout,
+                    result,
+                    observation -> observation.isExact()
+                            ? observation.status().toBuilder()
+                                    .setLength(observation.visibleLength().length())
+                                    .build()
+                            : null);
+        });
+    }
+
+    ClientLoop getLoop() {
+        return loop;
+    }
+
+    MetadataClient getMetadata() {
+        return metadata;
+    }
+
+    MemoryBudget getReadAheadBudget() {
+        return readAheadBudget;
+    }
+
+    SuspectList getSuspects() {
+        return suspects;
+    }
+
+    Duration getOperationTimeout() {
+        return operationTimeout;
+    }
+
+    long getReadAheadBytes() {
+        return readAheadBytes;
+    }
+
+    AdaptiveTimeout getHedgeTimeout() {
+        return hedgeTimeout;
+    }
+}

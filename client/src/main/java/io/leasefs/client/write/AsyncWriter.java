@@ -1,0 +1,72 @@
+package io.leasefs.client.write;
+
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends to one file without blocking. Any thread may call it, and calls take effect in the order in which they are
+ * made. Futures complete on an event loop, so their callbacks must not block.
+ *
+ * <p>A failure is final: every pending and later call fails with it, and the lease is abandoned, so that the file
+ * closes at a flush point no earlier than the last acknowledged one.
+ */
+public final class AsyncWriter {
+    private final ClientLoop loop;
+    private final ChunkWriter writer;
+
+    AsyncWriter(ClientLoop loop, ChunkWriter writer) {
+        this.loop = loop;
+        this.writer = writer;
+    }
+
+    /**
+     * Appends the remaining bytes of {@code source}, which the caller must not touch until the future completes. It
+     * is complete on return unless the stream's or the client's buffer is full. Later calls queue behind it.
+     *
+     * <p>Cancelling the future drops the bytes after {@code source.position()}. A write of at most 1 MiB is copied
+     * wholly or not at all.
+     */
+    public CompletableFuture<Void> write(ByteBuffer source) {
+        return writer.getBuffer().write(source);
+    }
+
+    /** Makes the end of all earlier writes a flush point, and returns it once it is durable on three servers. */
+    public CompletableFuture<Long> flush() {
+        return writer.getBuffer().flush();
+    }
+
+    /** Flushes, closes the file and returns its length. Repeated calls return the same outcome. */
+    public CompletableFuture<Long> close() {
+        writer.getBuffer().close();
+        return writer.getCloseResult().copy();
+    }
+
+    /** Reserves chunks now rather than at the first flush. Once the future completes, flushes need no leader. */
+    public CompletableFuture<Void> reserveChunks() {
+        return loop.submit(writer::reserveChunks);
+    }
+
+    /** Fails the stream without a further flush point. No effect once the file's close has been sent to the leader. */
+    public void abort() {
+        LeaseFsException cause = LeaseFsException.create(ErrorCode.LEASE_LOST, "the stream was aborted");
+        writer.getBuffer().refuseCalls(cause);
+        loop.trySubmit(() -> writer.abort(cause));
+    }
+
+    public long getFileId() {
+        return writer.getFileId();
+    }
+
+    /** Returns the file offset after the last byte that was copied. */
+    public long getPosition() {
+        return writer.getBuffer().getWrittenOffset();
+    }
+
+    /** Returns the last acknowledged flush point. */
+    public long getFlushedLength() {
+        return writer.getFlushedLength();
+    }
+}

@@ -1,0 +1,93 @@
+package io.leasefs.client.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.leasefs.client.runtime.Backoff;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EditResult;
+import io.leasefs.protocol.wire.SealChunks;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Logs a writer's seals in the background, one edit at a time, and then its close. Confined to the writer's loop. */
+final class ChunkSealer {
+    private final WriterGroup group;
+    private final WriterLease lease;
+    private final OpenChunks chunks;
+    private final SendWindow window;
+    private final Runnable idleHandler;
+    private final Consumer<LeaseFsException> failureHandler;
+    private final Backoff backoff;
+    private boolean isBusy;
+
+    ChunkSealer(
+            WriterGroup group,
+            WriterLease lease,
+            OpenChunks chunks,
+            SendWindow window,
+            Runnable idleHandler,
+            Consumer<LeaseFsException> failureHandler) {
+        this.group = group;
+        this.lease = lease;
+        this.chunks = chunks;
+        this.window = window;
+        this.idleHandler = idleHandler;
+        this.failureHandler = failureHandler;
+        this.backoff = new Backoff(group.getLoop().getEventLoop(), Duration.ofMillis(100), Duration.ofSeconds(2));
+    }
+
+    boolean isBusy() {
+        return isBusy;
+    }
+
+    /** Seals whatever may be sealed, unless an edit is in flight. */
+    void sealChunks() {
+        List<WriterChunk> sealableChunks = isBusy ? List.of() : chunks.findSealableChunks(window);
+        if (sealableChunks.isEmpty()) {
+            return;
+        }
+        isBusy = true;
+        EditRequest.Builder edit = EditRequest.newBuilder().setSealChunks(createEdit(sealableChunks));
+        group.getLoop()
+                .handleResult(
+                        group.getMetadata().applyLeaseEdit(lease.session(), edit, false),
+                        result -> {
+                            chunks.removeChunks(sealableChunks);
+                            backoff.reset();
+                            becomeIdle();
+                        },
+                        error -> {
+                            backoff.scheduleRetry(this::becomeIdle);
+                            failureHandler.accept(error);
+                        });
+    }
+
+    /** Seals every chunk and releases the lease. Every packet must be acknowledged, and no edit in flight. */
+    CompletableFuture<EditResult> closeFile() {
+        checkState(
+                !isBusy && window.isEmpty(),
+                "file %s has unfinished work at its close",
+                lease.lease().getFileId());
+        chunks.retireAllChunks();
+        List<WriterChunk> writtenChunks = chunks.findSealableChunks(window).stream()
+                .filter(WriterChunk::isWritten)
+                .toList();
+        return group.getMetadata()
+                .applyLeaseEdit(lease.session(), EditRequest.newBuilder().setClose(createEdit(writtenChunks)), true);
+    }
+
+    private SealChunks.Builder createEdit(List<WriterChunk> sealableChunks) {
+        SealChunks.Builder edit =
+                SealChunks.newBuilder().setLease(lease.lease()).setFlushPoint(window.getFlushedLength());
+        sealableChunks.forEach(chunk -> edit.addSeals(chunk.createSeal()));
+        return edit;
+    }
+
+    private void becomeIdle() {
+        isBusy = false;
+        idleHandler.run();
+    }
+}

@@ -1,0 +1,392 @@
+package io.leasefs.client.write;
+
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.metadata.Session;
+import io.leasefs.client.runtime.CappedStopwatch;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NoSpaceException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LeaseGrant;
+import io.leasefs.protocol.wire.Progress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one stream's packets through its chunks. A pipeline is never repaired: when the active chunk is full, broken
+ * or late, the writer resends from the first unacknowledged packet into a reserved chunk. Every event ends in {@link
+ * #advance}, which derives the next steps from the state. Confined to the group's loop.
+ */
+final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, ClientLoop.Operation {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
+    private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** One full server does not make a full cluster, so other pipelines are tried for this long. */
+    private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private enum Phase {
+        WRITING,
+        /** The close edit is in flight, and only its result ends the stream. */
+        CLOSING,
+        ENDED
+    }
+
+    private final WriterGroup group;
+    private final EventLoop loop;
+    private final WriterLease lease;
+    private final String path;
+    private final WriteBuffer buffer;
+    private final SendWindow window;
+    private final OpenChunks chunks;
+    private final ChunkCreator creator;
+    private final ChunkSealer sealer;
+    private final ReservePolicy reservePolicy;
+    private final SwitchPolicy switchPolicy;
+
+    /** Since the active pipeline last acknowledged, or was last given packets while it had none. */
+    private final CappedStopwatch pipelineWait;
+
+    /** Since any pipeline last acknowledged, or the stream last began to wait. */
+    private final CappedStopwatch streamWait;
+
+    private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Void> reserveResult;
+    private @Nullable LeaseFsException lastProblem;
+    private WriteBuffer.State bufferState;
+    private Phase phase = Phase.WRITING;
+    private boolean isReserveRequested;
+    private boolean isActiveChunkLate;
+    private boolean isWaiting;
+    private boolean isTickScheduled;
+
+    ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
+        this.group = group;
+        this.loop = group.getLoop().getEventLoop();
+        this.lease = new WriterLease(session, grant.getLease());
+        this.path = path;
+        long chunkSizeBytes = session.getChunkSizeBytes();
+        this.buffer = new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advance, this::fail);
+        this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
+        this.chunks = new OpenChunks(group.getSuspects());
+        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), this);
+        this.sealer = new ChunkSealer(group, lease, chunks, window, this::advance, this::onAttemptFailed);
+        this.reservePolicy = new ReservePolicy(chunkSizeBytes);
+        this.switchPolicy = new SwitchPolicy(group.getAcknowledgementTimeout(), loop.getNanoTime());
+        this.pipelineWait = new CappedStopwatch(loop, TICK_NANOS);
+        this.streamWait = new CappedStopwatch(loop, TICK_NANOS);
+        this.bufferState = new WriteBuffer.State(grant.getLength(), false, false);
+    }
+
+    long getFileId() {
+        return lease.lease().getFileId();
+    }
+
+    WriteBuffer getBuffer() {
+        return buffer;
+    }
+
+    long getFlushedLength() {
+        return window.getFlushedLength();
+    }
+
+    CompletableFuture<Long> getCloseResult() {
+        return closeResult;
+    }
+
+    /** Completes {@code result} once a chunk to write and the minimum reserve are logged and connected. */
+    void reserveChunks(CompletableFuture<Void> result) {
+        if (reserveResult == null) {
+            reserveResult = new CompletableFuture<>();
+        }
+        (phase == Phase.WRITING ? reserveResult : closeResult).whenComplete((value, error) -> {
+            if (error == null) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
+        isReserveRequested = true;
+        advance();
+    }
+
+    void checkSession() {
+        if (lease.session().isExpired()) {
+            abort(MetadataClient.createLeaseLost());
+        }
+    }
+
+    /** Fails the stream, unless its close edit is in flight. */
+    void abort(LeaseFsException cause) {
+        if (phase == Phase.WRITING) {
+            fail(cause);
+        }
+    }
+
+    /** Ends the stream and abandons its lease, so that recovery closes the file at a flush point. */
+    @Override
+    public void fail(LeaseFsException cause) {
+        if (phase == Phase.ENDED) {
+            return;
+        }
+        LOG.debug("Stream of {} ends at flushed length {}: {}", path, getFlushedLength(), cause.getMessage());
+        endStream();
+        group.getMetadata().abandonLease(lease.session(), lease.lease());
+        buffer.refuseCalls(cause);
+        window.releaseBatches();
+        buffer.fail(cause);
+        if (reserveResult != null) {
+            reserveResult.completeExceptionally(cause);
+        }
+        closeResult.completeExceptionally(cause);
+    }
+
+    @Override
+    public void onChunkLogged(WriterChunk chunk) {
+        chunk.setListener(this);
+        chunks.addChunk(chunk);
+        if (lastProblem instanceof NoSpaceException || window.isEmpty()) {
+            lastProblem = null;
+        }
+        advance();
+    }
+
+    @Override
+    public void onAttemptFailed(LeaseFsException cause) {
+        lastProblem = cause;
+        if (WriterLease.isFatal(cause)) {
+            abort(WriterLease.toStreamFailure(cause));
+        }
+    }
+
+    @Override
+    public void onCreatorIdle() {
+        advance();
+    }
+
+    @Override
+    public void onCreated(WriterChunk chunk) {
+        // The creator has already handled this event for a logged chunk.
+    }
+
+    @Override
+    public void onAcknowledged(WriterChunk chunk, Progress progress) {
+        if (!chunk.equals(chunks.getActiveChunk()) || !window.acknowledgePackets(progress)) {
+            return;
+        }
+        chunk.setAcknowledgedOffset(window.getAcknowledgedOffset());
+        switchPolicy.recordAcknowledgement(pipelineWait.getElapsedNanos());
+        reservePolicy.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
+        group.getSuspects().recordResponse(chunk.getMembers());
+        creator.resetBackoff();
+        pipelineWait.restart();
+        streamWait.restart();
+        isActiveChunkLate = false;
+        advance();
+    }
+
+    @Override
+    public void onBroken(WriterChunk chunk, Failure failure) {
+        if (failure.getCode() == ErrorCode.LEASE_LOST) {
+            abort(LeaseFsException.fromFailure(failure));
+            return;
+        }
+        LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
+        group.recordFailure(chunk, failure);
+        lastProblem = LeaseFsException.fromFailure(failure);
+        if (chunk.equals(chunks.getActiveChunk())) {
+            leaveActiveChunk();
+        }
+        // A fault that breaks every new pipeline must not consume chunks at full speed.
+        creator.delayNextAttempt();
+        advance();
+    }
+
+    private void advance() {
+        if (phase != Phase.WRITING) {
+            return;
+        }
+        bufferState = buffer.drainBatches(window);
+        sendPackets();
+        buffer.completeFlushes(window.getFlushedLength());
+        if (bufferState.isFinished() && window.isEmpty()) {
+            if (!sealer.isBusy()) {
+                closeFile();
+                return;
+            }
+        } else {
+            sealer.sealChunks();
+            replenishChunks();
+        }
+        updateWaitState();
+    }
+
+    private void sendPackets() {
+        while (!window.isEmpty()) {
+            WriterChunk chunk = chunks.getActiveChunk();
+            if (chunk == null) {
+                chunk = chunks.findBestReserve();
+                if (chunk == null) {
+                    return;
+                }
+                chunks.activateChunk(chunk, window.getAcknowledgedOffset());
+            }
+            if (!window.hasPacketsInFlight()) {
+                pipelineWait.restart();
+            }
+            window.sendPackets(chunk);
+            if (window.hasPacketsInFlight()) {
+                return;
+            }
+            // All of the chunk's packets are acknowledged, and the next one does not fit.
+            leaveActiveChunk();
+        }
+    }
+
+    private void leaveActiveChunk() {
+        chunks.retireActiveChunk();
+        window.rewind();
+        isActiveChunkLate = false;
+    }
+
+    private void replenishChunks() {
+        int reserveCount = chunks.countReservesAfter(-1);
+        int activeCount = chunks.getActiveChunk() == null ? 0 : 1;
+        if (reserveResult != null && activeCount + reserveCount > ReservePolicy.MIN_RESERVE_COUNT) {
+            CompletableFuture<Void> result = reserveResult;
+            reserveResult = null;
+            result.complete(null);
+        }
+        if (!creator.isBusy()
+                && chunks.getChunkCount() < Protocols.MAX_OPEN_CHUNKS
+                && reserveCount < computeRequiredReserveCount()) {
+            creator.createChunk(chunks.getUsableChunks());
+        }
+    }
+
+    /** A stream that has never flushed creates only the chunks that its buffered bytes will fill. */
+    private int computeRequiredReserveCount() {
+        WriterChunk activeChunk = chunks.getActiveChunk();
+        long coveredOffset = activeChunk == null ? window.getAcknowledgedOffset() : activeChunk.getLimitOffset();
+        int requiredCount = reservePolicy.countChunks(bufferState.writtenOffset() - coveredOffset);
+        if (activeChunk == null && !window.isEmpty()) {
+            requiredCount = Math.max(requiredCount, 1);
+        }
+        if ((bufferState.hasFlushed() || isReserveRequested) && !bufferState.isFinished()) {
+            requiredCount = Math.max(requiredCount, reservePolicy.getReserveCount() + (activeChunk == null ? 1 : 0));
+        }
+        if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
+            requiredCount = Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT) + 2;
+        }
+        return requiredCount;
+    }
+
+    /** A slow pipeline is left only for a less suspected one, and may not spend the last reserved chunk. */
+    private @Nullable WriterChunk findSwitchTarget(WriterChunk activeChunk, boolean isSilent) {
+        WriterChunk target = chunks.findBestReserve();
+        if (target == null || isSilent) {
+            return target;
+        }
+        SuspectList suspects = group.getSuspects();
+        boolean isBetter =
+                suspects.getScore(target.getMembers()) < Math.max(1, suspects.getScore(activeChunk.getMembers()));
+        return isBetter && chunks.countReservesAfter(target.getIndex()) > 0 ? target : null;
+    }
+
+    private void updateWaitState() {
+        boolean wasWaiting = isWaiting;
+        isWaiting = !window.isEmpty() || bufferState.isFinished() || reserveResult != null;
+        if (isWaiting && !wasWaiting) {
+            streamWait.restart();
+        }
+        if (isWaiting && !isTickScheduled) {
+            isTickScheduled = true;
+            loop.schedule(TICK_NANOS, this::handleTick);
+        }
+    }
+
+    private void handleTick() {
+        isTickScheduled = false;
+        if (phase != Phase.WRITING || !isWaiting) {
+            return;
+        }
+        long waitNanos = streamWait.getElapsedNanos();
+        WriterChunk activeChunk = chunks.getActiveChunk();
+        if (waitNanos >= group.getFlushTimeout().toNanos()) {
+            fail(createTimeout(activeChunk));
+        } else if (lastProblem instanceof NoSpaceException noSpace
+                && activeChunk == null
+                && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
+            fail(noSpace);
+        } else {
+            if (activeChunk != null && window.hasPacketsInFlight()) {
+                switchIfLate(activeChunk);
+            }
+            advance();
+        }
+    }
+
+    private void switchIfLate(WriterChunk activeChunk) {
+        long waitNanos = pipelineWait.getElapsedNanos();
+        if (!switchPolicy.isLate(waitNanos)) {
+            return;
+        }
+        if (!isActiveChunkLate) {
+            isActiveChunkLate = true;
+            group.getSuspects().recordDelay(activeChunk.getMembers());
+        }
+        WriterChunk target = findSwitchTarget(activeChunk, switchPolicy.isSilent(waitNanos));
+        if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
+            LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
+            leaveActiveChunk();
+            chunks.activateChunk(target, window.getAcknowledgedOffset());
+        }
+    }
+
+    private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {
+        ErrorCode code = ErrorCode.TIMEOUT;
+        String cause = "no metadata leader responded";
+        if (activeChunk != null && window.hasPacketsInFlight()) {
+            cause = activeChunk.describeChunk() + " did not acknowledge";
+        } else if (lastProblem != null) {
+            code = lastProblem.getCode();
+            cause = "the last error was: " + lastProblem.getMessage();
+        }
+        return LeaseFsException.create(
+                code,
+                "writing %s made no progress for %s; %s",
+                path,
+                Units.formatDuration(group.getFlushTimeout()),
+                cause);
+    }
+
+    private void closeFile() {
+        phase = Phase.CLOSING;
+        creator.stop();
+        if (reserveResult != null) {
+            reserveResult.complete(null);
+        }
+        group.getLoop()
+                .handleResult(
+                        sealer.closeFile(),
+                        result -> {
+                            endStream();
+                            closeResult.complete(getFlushedLength());
+                        },
+                        this::fail);
+    }
+
+    private void endStream() {
+        phase = Phase.ENDED;
+        creator.stop();
+        chunks.retireAllChunks();
+        group.removeWriter(this);
+    }
+}

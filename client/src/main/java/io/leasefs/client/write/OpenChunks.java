@@ -1,0 +1,100 @@
+package io.leasefs.client.write;
+
+import io.leasefs.client.runtime.SuspectList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A writer's logged, unsealed chunks in index order: retired ones, at most one active, and reserved ones. */
+final class OpenChunks {
+    private final SuspectList suspects;
+    private final List<WriterChunk> chunks = new ArrayList<>(4);
+    private @Nullable WriterChunk activeChunk;
+
+    OpenChunks(SuspectList suspects) {
+        this.suspects = suspects;
+    }
+
+    void addChunk(WriterChunk chunk) {
+        chunks.add(chunk);
+    }
+
+    int getChunkCount() {
+        return chunks.size();
+    }
+
+    @Nullable
+    WriterChunk getActiveChunk() {
+        return activeChunk;
+    }
+
+    /** Returns the active chunk and the reserved ones. */
+    List<WriterChunk> getUsableChunks() {
+        return chunks.stream().filter(chunk -> !chunk.isRetired()).toList();
+    }
+
+    /** Returns the number of reserved chunks with an index above {@code chunkIndex}. */
+    int countReservesAfter(int chunkIndex) {
+        int reserveCount = 0;
+        for (WriterChunk chunk : chunks) {
+            reserveCount += isReserved(chunk) && chunk.getIndex() > chunkIndex ? 1 : 0;
+        }
+        return reserveCount;
+    }
+
+    /** Returns the first reserved chunk among those whose servers are least suspected. */
+    @Nullable
+    WriterChunk findBestReserve() {
+        WriterChunk bestChunk = null;
+        long bestScore = Long.MAX_VALUE;
+        for (WriterChunk chunk : chunks) {
+            long score = isReserved(chunk) ? suspects.getScore(chunk.getMembers()) : Long.MAX_VALUE;
+            if (score < bestScore) {
+                bestChunk = chunk;
+                bestScore = score;
+            }
+        }
+        return bestChunk;
+    }
+
+    /** Makes {@code reserve} the active chunk. Chunks are used in index order, so all earlier ones are retired. */
+    void activateChunk(WriterChunk reserve, long startOffset) {
+        chunks.subList(0, chunks.indexOf(reserve)).forEach(WriterChunk::retire);
+        reserve.activate(startOffset);
+        activeChunk = reserve;
+    }
+
+    void retireActiveChunk() {
+        if (activeChunk != null) {
+            activeChunk.retire();
+            activeChunk = null;
+        }
+    }
+
+    void retireAllChunks() {
+        chunks.forEach(WriterChunk::retire);
+        activeChunk = null;
+    }
+
+    /** Returns the chunks that may be sealed now: written ones in index order only, unwritten ones in any order. */
+    List<WriterChunk> findSealableChunks(SendWindow window) {
+        var sealableChunks = new ArrayList<WriterChunk>();
+        boolean isPrefixSealable = true;
+        for (WriterChunk chunk : chunks) {
+            if (chunk.isSealable(window) && (isPrefixSealable || !chunk.isWritten())) {
+                sealableChunks.add(chunk);
+            } else {
+                isPrefixSealable = false;
+            }
+        }
+        return sealableChunks;
+    }
+
+    void removeChunks(List<WriterChunk> sealedChunks) {
+        chunks.removeAll(sealedChunks);
+    }
+
+    private static boolean isReserved(WriterChunk chunk) {
+        return !chunk.isRetired() && !chunk.isWritten();
+    }
+}

@@ -1,0 +1,341 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a stream's calls into packets, in call order and on the calling thread, and holds back calls for which there
+ * is no memory. This is the only state that callers share with the writer's loop. Futures complete outside the lock.
+ */
+final class WriteBuffer {
+    /** A write is copied in slices of this size, each wholly or not at all. */
+    private static final int MAX_BATCH_PAYLOAD_BYTES = 1 << 20;
+
+    private static final int MIN_BATCH_PAYLOAD_BYTES = Packets.MAX_PAYLOAD_BYTES - Packets.HEADER_BYTES;
+    private static final int MAX_PENDING_CALL_COUNT = 1 << 16;
+
+    /**
+     * What the writer's loop learns from {@link #drainBatches}.
+     *
+     * @param writtenOffset the end of all copied bytes, including those in the unfinished batch
+     * @param isFinished the stream was closed, and its last batch has been drained
+     */
+    record State(long writtenOffset, boolean hasFlushed, boolean isFinished) {}
+
+    private record PendingFlush(long flushPoint, CompletableFuture<Long> result) {}
+
+    private sealed interface BlockedCall {}
+
+    private record BlockedFlush(CompletableFuture<Long> result) implements BlockedCall {}
+
+    private final class BlockedWrite extends CompletableFuture<Void> implements BlockedCall {
+        private final ByteBuffer source;
+
+        BlockedWrite(ByteBuffer source) {
+            this.source = source;
+        }
+
+        /** Succeeds only while bytes remain. The source's position then shows which were copied. */
+        @Override
+        public boolean cancel(boolean mayInterruptIfRunning) {
+            return removeBlockedWrite(this) && super.cancel(mayInterruptIfRunning);
+        }
+    }
+
+    private final WriterGroup group;
+    private final long fileId;
+    private final int maxPacketPayloadBytes;
+    private final Runnable drainTask;
+    private final Consumer<LeaseFsException> overflowHandler;
+    private final Deque<BlockedCall> blockedCalls = new ArrayDeque<>(0);
+    private final Deque<ByteBuf> finishedBatches = new ArrayDeque<>(2);
+    private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>(2);
+    private @Nullable PacketBatch openBatch;
+    private @Nullable LeaseFsException failure;
+    private long writtenOffset;
+    private long lastFlushPoint;
+    private long bufferedBytes;
+    private boolean hasWritten;
+    private boolean hasFlushed;
+    private boolean isClosed;
+    private boolean isDrainScheduled;
+    private boolean isWaitingForBudget;
+    private boolean hasBudgetGrant;
+
+    /**
+     * Creates an empty buffer.
+     *
+     * @param drainTask runs on the writer's loop when there is something to drain
+     * @param overflowHandler runs on that loop to fail a stream whose caller ignores back pressure
+     */
+    WriteBuffer(
+            WriterGroup group,
+            long fileId,
+            long startOffset,
+            long chunkSizeBytes,
+            Runnable drainTask,
+            Consumer<LeaseFsException> overflowHandler) {
+        this.group = group;
+        this.fileId = fileId;
+        this.maxPacketPayloadBytes = (int) Math.min(Packets.MAX_PAYLOAD_BYTES, chunkSizeBytes);
+        this.drainTask = drainTask;
+        this.overflowHandler = overflowHandler;
+        this.writtenOffset = startOffset;
+        this.lastFlushPoint = startOffset;
+    }
+
+    synchronized CompletableFuture<Void> write(ByteBuffer source) {
+        LeaseFsException refusal = findRefusal();
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        if (blockedCalls.isEmpty() && copyBytes(source)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var write = new BlockedWrite(source);
+        blockedCalls.add(write);
+        return write;
+    }
+
+    synchronized CompletableFuture<Long> flush() {
+        LeaseFsException refusal = findRefusal();
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        var result = new CompletableFuture<Long>();
+        if (blockedCalls.isEmpty()) {
+            addFlush(result);
+        } else {
+            blockedCalls.add(new BlockedFlush(result));
+        }
+        return result;
+    }
+
+    /** Refuses further calls. The end of the earlier writes becomes a flush point. */
+    synchronized void close() {
+        if (!isClosed && failure == null) {
+            isClosed = true;
+            scheduleDrain();
+        }
+    }
+
+    synchronized boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Refuses further calls, and withholds from the loop all that it has not drained, unless it was closed. */
+    synchronized void refuseCalls(LeaseFsException cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+
+    synchronized long getWrittenOffset() {
+        return writtenOffset;
+    }
+
+    /** Resumes blocked calls, and moves the finished batches to {@code window}. Runs on the writer's loop. */
+    State drainBatches(SendWindow window) {
+        List<BlockedWrite> completedWrites;
+        State state;
+        synchronized (this) {
+            isDrainScheduled = true;
+            completedWrites = resumeBlockedCalls();
+            boolean isFinished = isClosed && failure == null && blockedCalls.isEmpty();
+            if (isFinished) {
+                addFlushPoint();
+            }
+            while (failure == null && !finishedBatches.isEmpty()) {
+                window.addBatch(finishedBatches.remove());
+            }
+            isDrainScheduled = false;
+            state = new State(writtenOffset, hasFlushed, isFinished);
+        }
+        completedWrites.forEach(write -> write.complete(null));
+        return state;
+    }
+
+    /** Frees a batch that the window no longer needs. The caller drains afterwards. */
+    synchronized void releaseBatch(ByteBuf batch) {
+        bufferedBytes -= batch.capacity();
+        group.getBudget().release(batch.capacity());
+        batch.release();
+    }
+
+    void completeFlushes(long flushedLength) {
+        while (true) {
+            PendingFlush flush;
+            synchronized (this) {
+                flush = pendingFlushes.peek();
+                if (flush == null || flush.flushPoint > flushedLength) {
+                    return;
+                }
+                pendingFlushes.remove();
+            }
+            flush.result.complete(flush.flushPoint);
+        }
+    }
+
+    /** Hands over the unfinished batch without a flush point, so that its memory is freed once it is acknowledged. */
+    synchronized void finishOpenBatch() {
+        if (openBatch != null) {
+            finishedBatches.add(openBatch.finishBatch(false));
+            openBatch = null;
+            scheduleDrain();
+        }
+    }
+
+    /** Frees all memory, and fails pending and future calls. Runs on the writer's loop. */
+    void fail(LeaseFsException cause) {
+        var results = new ArrayList<CompletableFuture<?>>();
+        synchronized (this) {
+            refuseCalls(cause);
+            finishOpenBatch();
+            while (!finishedBatches.isEmpty()) {
+                releaseBatch(finishedBatches.remove());
+            }
+            pendingFlushes.forEach(flush -> results.add(flush.result));
+            blockedCalls.forEach(
+                    call -> results.add(call instanceof BlockedFlush flush ? flush.result : (BlockedWrite) call));
+            pendingFlushes.clear();
+            blockedCalls.clear();
+        }
+        results.forEach(result -> result.completeExceptionally(cause));
+    }
+
+    private @Nullable LeaseFsException findRefusal() {
+        if (failure == null && blockedCalls.size() + pendingFlushes.size() >= MAX_PENDING_CALL_COUNT) {
+            LeaseFsException overflow = LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE,
+                    "the stream has %d pending calls; wait for the futures of earlier calls",
+                    MAX_PENDING_CALL_COUNT);
+            failure = overflow;
+            group.getLoop().trySubmit(() -> overflowHandler.accept(overflow));
+        }
+        if (failure == null && isClosed) {
+            return LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the stream is closed");
+        }
+        return failure;
+    }
+
+    private synchronized boolean removeBlockedWrite(BlockedWrite write) {
+        scheduleDrain();
+        return blockedCalls.remove(write);
+    }
+
+    private List<BlockedWrite> resumeBlockedCalls() {
+        if (blockedCalls.isEmpty() || failure != null) {
+            return List.of();
+        }
+        var completedWrites = new ArrayList<BlockedWrite>();
+        while (!blockedCalls.isEmpty()) {
+            BlockedCall call = blockedCalls.element();
+            if (call instanceof BlockedWrite write) {
+                if (!copyBytes(write.source)) {
+                    break;
+                }
+                completedWrites.add(write);
+            } else {
+                addFlush(((BlockedFlush) call).result);
+            }
+            blockedCalls.remove();
+        }
+        return completedWrites;
+    }
+
+    /** Returns whether all of {@code source} was copied. */
+    private boolean copyBytes(ByteBuffer source) {
+        while (source.hasRemaining()) {
+            int sliceBytes = Math.min(source.remaining(), MAX_BATCH_PAYLOAD_BYTES);
+            if (openBatch == null || openBatch.getRemainingPayloadBytes() < sliceBytes) {
+                finishOpenBatch();
+                // Batches grow with the unflushed length, so that a bulk copy travels in large messages.
+                long unflushedBytes = Math.min(writtenOffset - lastFlushPoint, MAX_BATCH_PAYLOAD_BYTES);
+                int payloadCapacity = Math.max(Math.max(sliceBytes, MIN_BATCH_PAYLOAD_BYTES), (int) unflushedBytes);
+                if (!acquireMemory(PacketBatch.computeCapacity(payloadCapacity, maxPacketPayloadBytes))) {
+                    return false;
+                }
+                openBatch = createBatch(payloadCapacity);
+            }
+            openBatch.appendBytes(source, sliceBytes);
+            writtenOffset += sliceBytes;
+            if (!hasWritten) {
+                // The first chunk is created while the caller goes on writing.
+                hasWritten = true;
+                scheduleDrain();
+            }
+        }
+        return true;
+    }
+
+    private PacketBatch createBatch(int payloadCapacity) {
+        return new PacketBatch(
+                group.getLoop().getAllocator(), fileId, writtenOffset, payloadCapacity, maxPacketPayloadBytes);
+    }
+
+    private boolean acquireMemory(int byteCount) {
+        if (bufferedBytes >= group.getStreamBufferBytes() || isWaitingForBudget) {
+            return false;
+        }
+        if (hasBudgetGrant) {
+            hasBudgetGrant = false;
+            group.getBudget().forceAcquire(byteCount);
+        } else if (!group.acquireOrWait(byteCount, () -> useBudgetGrant(byteCount))) {
+            isWaitingForBudget = true;
+            return false;
+        }
+        bufferedBytes += byteCount;
+        return true;
+    }
+
+    /** The waiting write may have been cancelled, so the grant admits whichever batch is next. */
+    private void useBudgetGrant(int grantedBytes) {
+        synchronized (this) {
+            isWaitingForBudget = false;
+            hasBudgetGrant = true;
+        }
+        drainTask.run();
+        synchronized (this) {
+            hasBudgetGrant = false;
+        }
+        group.getBudget().release(grantedBytes);
+    }
+
+    private void addFlush(CompletableFuture<Long> result) {
+        hasFlushed = true;
+        addFlushPoint();
+        pendingFlushes.add(new PendingFlush(writtenOffset, result));
+        scheduleDrain();
+    }
+
+    private void addFlushPoint() {
+        if (writtenOffset == lastFlushPoint) {
+            return;
+        }
+        if (openBatch == null) {
+            group.getBudget().forceAcquire(Packets.HEADER_BYTES);
+            bufferedBytes += Packets.HEADER_BYTES;
+            openBatch = createBatch(0);
+        }
+        finishedBatches.add(openBatch.finishBatch(true));
+        openBatch = null;
+        lastFlushPoint = writtenOffset;
+    }
+
+    private void scheduleDrain() {
+        if (!isDrainScheduled) {
+            isDrainScheduled = true;
+            group.getLoop().trySubmit(drainTask);
+        }
+    }
+}

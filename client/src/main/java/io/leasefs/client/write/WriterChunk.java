@@ -1,0 +1,130 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.pipeline.PipelinePool;
+import io.leasefs.protocol.pipeline.WriteStream;
+import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** One attempt to create a chunk and, once that is logged, the open chunk. Confined to the writer's loop. */
+final class WriterChunk implements WriteStream.Listener {
+    interface Listener {
+        void onCreated(WriterChunk chunk);
+
+        void onAcknowledged(WriterChunk chunk, Progress progress);
+
+        void onBroken(WriterChunk chunk, Failure failure);
+    }
+
+    private final CreateReplica replica;
+    private final WriteStream stream;
+    private Listener listener;
+    private boolean isRetired;
+    private boolean isWritten;
+    private long startOffset;
+    private long acknowledgedOffset;
+    private long sentOffset;
+    private long sentFlushPoint;
+
+    WriterChunk(PipelinePool pool, CreateReplica replica, Listener listener) {
+        this.replica = replica;
+        this.listener = listener;
+        this.stream = pool.openWriteStream(replica, this);
+    }
+
+    void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    int getIndex() {
+        return replica.getChunkIndex();
+    }
+
+    long getPipelineId() {
+        return replica.getPipelineId();
+    }
+
+    List<ServerEndpoint> getMembers() {
+        return replica.getMembersList();
+    }
+
+    String describeChunk() {
+        return "chunk %d on %s"
+                .formatted(
+                        getIndex(),
+                        getMembers().stream().map(ServerEndpoint::getAddress).toList());
+    }
+
+    /** Starts the extent at the stream's first unacknowledged packet. */
+    void activate(long offset) {
+        isWritten = true;
+        startOffset = offset;
+        acknowledgedOffset = offset;
+        sentOffset = offset;
+    }
+
+    /** Returns the highest file offset that fits. */
+    long getLimitOffset() {
+        return startOffset + replica.getCapacityBytes();
+    }
+
+    void sendPackets(ByteBuf packets, long endOffset, long flushPoint) {
+        sentOffset = endOffset;
+        sentFlushPoint = Math.max(sentFlushPoint, flushPoint);
+        stream.appendPackets(packets);
+    }
+
+    /** Ends the stream. Later acknowledgements are ignored, so the extent is final. */
+    void retire() {
+        isRetired = true;
+        stream.close();
+    }
+
+    boolean isRetired() {
+        return isRetired;
+    }
+
+    boolean isWritten() {
+        return isWritten;
+    }
+
+    /**
+     * Returns whether everything ever sent to this chunk is acknowledged, here or in a later chunk. An earlier seal
+     * could cut off a flush point that was committed here, and seen by a reader, although its acknowledgement was lost.
+     */
+    boolean isSealable(SendWindow window) {
+        return isRetired && window.getAcknowledgedOffset() >= sentOffset && window.getFlushedLength() >= sentFlushPoint;
+    }
+
+    void setAcknowledgedOffset(long offset) {
+        acknowledgedOffset = offset;
+    }
+
+    ChunkSeal createSeal() {
+        return ChunkSeal.newBuilder()
+                .setChunkIndex(getIndex())
+                .setStartOffset(startOffset)
+                .setEndOffset(acknowledgedOffset)
+                .build();
+    }
+
+    @Override
+    public void onCreated() {
+        listener.onCreated(this);
+    }
+
+    @Override
+    public void onAcknowledged(Progress progress) {
+        listener.onAcknowledged(this, progress);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        isRetired = true;
+        listener.onBroken(this, failure);
+    }
+}

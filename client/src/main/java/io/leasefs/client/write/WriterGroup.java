@@ -1,0 +1,180 @@
+package io.leasefs.client.write;
+
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.runtime.AdaptiveTimeout;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Deadline;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The writers of one loop, and what they share. The budget and the suspects are shared with the other loops too. */
+public final class WriterGroup {
+    private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClientLoop loop;
+    private final MetadataClient metadata;
+    private final MemoryBudget budget;
+    private final SuspectList suspects;
+    private final long streamBufferBytes;
+    private final Duration flushTimeout;
+    private final Runnable exhaustionHandler;
+    private final AdaptiveTimeout acknowledgementTimeout = new AdaptiveTimeout(Duration.ofMillis(200));
+    private final AdaptiveTimeout createTimeout = new AdaptiveTimeout(Duration.ofMillis(400));
+    private final Set<ChunkWriter> writers = new LinkedHashSet<>();
+    private final AtomicBoolean isReclaiming = new AtomicBoolean();
+
+    /** Creates a group that runs {@code exhaustionHandler}, on any thread, when a writer waits for {@code budget}. */
+    public WriterGroup(
+            ClientLoop loop,
+            MetadataClient metadata,
+            MemoryBudget budget,
+            SuspectList suspects,
+            long streamBufferBytes,
+            Duration flushTimeout,
+            Runnable exhaustionHandler) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.budget = budget;
+        this.suspects = suspects;
+        this.streamBufferBytes = streamBufferBytes;
+        this.flushTimeout = flushTimeout;
+        this.exhaustionHandler = exhaustionHandler;
+    }
+
+    /** Applies a create or append edit, and returns the writer of the lease that it grants. */
+    public CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
+        var result = new CompletableFuture<AsyncWriter>();
+        CompletableFuture<MetadataClient.EditOutcome> outcome = metadata.applyEdit(edit);
+        outcome.whenComplete((value, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+            } else if (!loop.trySubmit(() -> startWriter(path, value, result))) {
+                result.completeExceptionally(Failures.createClientClosed());
+            }
+        });
+        result.whenComplete((writer, error) -> outcome.cancel(false));
+        return result;
+    }
+
+    /** Fails the writers whose session has expired. Any thread may call it. */
+    public void checkSessions() {
+        loop.trySubmit(() -> List.copyOf(writers).forEach(ChunkWriter::checkSession));
+    }
+
+    /**
+     * Sends unfinished batches until nobody waits for the budget. Otherwise streams that are written but not flushed
+     * could hold all of it forever. Any thread may call it.
+     */
+    public void startReclaiming() {
+        if (isReclaiming.compareAndSet(false, true)) {
+            loop.trySubmit(this::scheduleReclaim);
+        }
+    }
+
+    /** Aborts the writers that are open, and waits briefly for those that are closing. Any thread may call it. */
+    public CompletableFuture<Void> closeWriters() {
+        return loop.submit(result -> {
+            for (ChunkWriter writer : List.copyOf(writers)) {
+                if (!writer.getBuffer().isClosed()) {
+                    writer.abort(Failures.createClientClosed());
+                }
+            }
+            var deadline = new Deadline(loop.getEventLoop(), CLOSE_TIMEOUT.toNanos(), () -> result.complete(null));
+            CompletableFuture.allOf(
+                            writers.stream().map(ChunkWriter::getCloseResult).toArray(CompletableFuture[]::new))
+                    .whenComplete((value, error) -> {
+                        deadline.cancel();
+                        result.complete(null);
+                    });
+        });
+    }
+
+    ClientLoop getLoop() {
+        return loop;
+    }
+
+    MetadataClient getMetadata() {
+        return metadata;
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    SuspectList getSuspects() {
+        return suspects;
+    }
+
+    long getStreamBufferBytes() {
+        return streamBufferBytes;
+    }
+
+    Duration getFlushTimeout() {
+        return flushTimeout;
+    }
+
+    AdaptiveTimeout getAcknowledgementTimeout() {
+        return acknowledgementTimeout;
+    }
+
+    AdaptiveTimeout getCreateTimeout() {
+        return createTimeout;
+    }
+
+    /** Acquires {@code byteCount} and returns true, or runs {@code grantHandler} on the loop once it is acquired. */
+    boolean acquireOrWait(long byteCount, Runnable grantHandler) {
+        if (budget.acquireOrWait(byteCount, () -> loop.trySubmit(grantHandler))) {
+            return true;
+        }
+        exhaustionHandler.run();
+        return false;
+    }
+
+    void recordFailure(WriterChunk chunk, Failure failure) {
+        if (failure.getCode() == ErrorCode.LEASE_LOST) {
+            return;
+        }
+        if (failure.getSuspectStorageId() != 0) {
+            suspects.recordFailure(failure.getSuspectStorageId());
+        } else {
+            suspects.recordDelay(chunk.getMembers());
+        }
+    }
+
+    void removeWriter(ChunkWriter writer) {
+        writers.remove(writer);
+        loop.removeOperation(writer);
+    }
+
+    private void startWriter(String path, MetadataClient.EditOutcome outcome, CompletableFuture<AsyncWriter> result) {
+        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path);
+        writers.add(writer);
+        loop.addOperation(writer);
+        writer.checkSession();
+        var asyncWriter = new AsyncWriter(loop, writer);
+        if (!result.complete(asyncWriter)) {
+            asyncWriter.abort();
+        }
+    }
+
+    private void scheduleReclaim() {
+        loop.getEventLoop().schedule(RECLAIM_INTERVAL_NANOS, () -> {
+            isReclaiming.set(false);
+            if (budget.hasWaiters()) {
+                writers.forEach(writer -> writer.getBuffer().finishOpenBatch());
+                startReclaiming();
+            }
+        });
+    }
+}

@@ -1,0 +1,20 @@
+package io.leasefs.client.write;
+
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.metadata.Session;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FileLease;
+
+/** The lease of one writer, and the session that holds it. */
+record WriterLease(Session session, FileLease lease) {
+    /** Returns whether {@code error} ends the stream: the lease is gone, or the log's state is no longer known. */
+    static boolean isFatal(LeaseFsException error) {
+        return error.getCode() == ErrorCode.LEASE_LOST || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    /** A background edit's outcome is unknown only if its session is gone, and with it the lease. */
+    static LeaseFsException toStreamFailure(LeaseFsException error) {
+        return error.getCode() == ErrorCode.OUTCOME_UNKNOWN ? MetadataClient.createLeaseLost() : error;
+    }
+}
