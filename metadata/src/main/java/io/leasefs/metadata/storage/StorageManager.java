@@ -1,12 +1,23 @@
 package io.leasefs.metadata.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.StateListener;
+import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.ReplicaIndex;
+import io.leasefs.metadata.report.ReportListener;
+import io.leasefs.metadata.report.ReportReceiver;
+import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -23,53 +34,179 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Everything on a metadata server that concerns chunk servers. Confined to the metadata loop. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * Everything on a metadata server that concerns chunk servers. Confined to the metadata loop.
+ *
+ * <p>Every member keeps the reported replicas. A {@link StorageLeader} acts on them while this member leads, and
+ * holds nothing that its successor needs.
+ */
 public final class StorageManager {
+    private static final long TICK_INTERVAL_NANOS = 250_000_000;
+    private static final int TICKS_PER_TRACKED_PASS = 8;
+    private static final int MAX_TRACKED_CHUNKS_PER_TICK = 4096;
+
+    private final EventLoop loop;
+    private final MetadataSettings settings;
+    private final MetadataState state;
+    private final ServerDirectory directory;
+    private final ReplicaIndex replicas;
+    private final ReportReceiver receiver;
+    private final LocationSweeper sweeper;
+    private final LocationReader locationReader;
+    private final PipelineAllocator allocator;
+    private EventLoop.Timer tickTimer;
+    private long lastTickNanoTime;
+    private int ticksUntilTrackedPass;
+    private int unvisitedTrackedCount;
+    private @Nullable StorageLeader leader;
+
     /** Takes over {@code state}, which may come from an image, and registers its own listener with it. */
-    public StorageManager(EventLoop loop, Executor workerPool, MetadataSettings settings, MetadataState state) {}
+    public StorageManager(EventLoop loop, Executor workerPool, MetadataSettings settings, MetadataState state) {
+        this.loop = loop;
+        this.settings = settings;
+        this.state = state;
+        directory = new ServerDirectory(state.getChunkServers(), settings.chunkSizeBytes());
+        replicas = new ReplicaIndex(state, directory);
+        receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
+        sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
+        locationReader = new LocationReader(replicas);
+        allocator = new PipelineAllocator(directory, settings.chunkSizeBytes());
+        lastTickNanoTime = loop.getNanoTime();
+        tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
+        state.addListener(new ChangeListener());
+    }
 
     /** Closes all report connections and cancels all timers, because an image replaces the state. */
-    public void close() {}
+    public void close() {
+        onLeaderStop();
+        tickTimer.cancel();
+        receiver.close();
+        sweeper.close();
+    }
 
     public ConnectionListener<ReportMessage> acceptConnection(Connection<ReportCommand> connection) {
-        throw new UnsupportedOperationException();
+        return receiver.acceptConnection(connection);
     }
 
     /** Runs on every member after each whole log entry. */
-    public void onEntryApplied() {}
+    public void onEntryApplied() {
+        if (leader != null && leader.getGeneration() != state.getIdAllocator().getGeneration()) {
+            // The chunk servers must accept the new generation as they would a new term.
+            onLeaderStart(leader.getContext());
+        }
+        receiver.releaseHeldMessages();
+    }
 
-    public void onLeaderStart(LeaderContext context) {}
+    public void onLeaderStart(LeaderContext context) {
+        onLeaderStop();
+        leader = new StorageLeader(context, loop, settings, state, directory, replicas, sweeper);
+        receiver.setListener(leader);
+        ticksUntilTrackedPass = 0;
+    }
 
-    public void onLeaderStop() {}
+    public void onLeaderStop() {
+        if (leader != null) {
+            leader.stopDuties();
+            leader = null;
+            receiver.setListener(ReportListener.FOLLOWER);
+        }
+    }
 
     /** Runs on the leader about every 100 ms of lease clock time, directly after a successful read barrier. */
-    public void onLeaseClockTick() {}
+    public void onLeaseClockTick() {
+        requireNonNull(leader).runPeriodicDuties();
+    }
 
     /** Returns why this leader must not serve clients, or null. Sessions do not expire meanwhile. */
     public @Nullable Failure findServiceRefusal() {
-        return null;
+        return leader == null ? null : leader.findServiceRefusal();
     }
 
     /** Picks the members of a new chunk. The caller has checked the lease. */
     public Pipeline allocatePipeline(AllocatePipeline request) throws LeaseFsException {
-        throw new UnsupportedOperationException();
+        return allocator.allocatePipeline(request, loop.getRandom());
     }
 
     /** Returns the locations of a nonempty sealed chunk, in the order of {@code SealedChunk.locations}. */
     public List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
-        throw new UnsupportedOperationException();
+        return locationReader.getLocations(file, chunkIndex);
     }
 
     public FileHealth computeHealth(FileInode file) {
-        throw new UnsupportedOperationException();
+        return locationReader.computeHealth(file);
     }
 
-    public void reportBadReplica(ReportBadReplica request) {}
+    /** Has the replica verified. Only a leader calls it. */
+    public void reportBadReplica(ReportBadReplica request) {
+        requireNonNull(leader).verifyReplica(request);
+    }
 
     /** Runs any admin command but override_vote_gate, after a read barrier, and calls back once. */
-    public void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {}
+    public void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
+        requireNonNull(leader).runAdminCommand(request, callback);
+    }
 
     /** Sets {@code storage} and adds {@code alerts}. Only a leader calls it. */
-    public void describeStorage(ClusterStatus.Builder status) {}
+    public void describeStorage(ClusterStatus.Builder status) {
+        requireNonNull(leader).describeStorage(status);
+    }
+
+    private void runTick() {
+        tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
+        long elapsedNanos = loop.getNanoTime() - lastTickNanoTime;
+        lastTickNanoTime += elapsedNanos;
+        receiver.advanceClock(Math.min(elapsedNanos, 2 * TICK_INTERVAL_NANOS));
+        sweeper.startPendingSweep();
+        visitTrackedChunks();
+    }
+
+    /** Revisits all tracked chunks in passes, which repeats every command whose effect was not reported. */
+    private void visitTrackedChunks() {
+        if (--ticksUntilTrackedPass <= 0 && unvisitedTrackedCount == 0) {
+            ticksUntilTrackedPass = TICKS_PER_TRACKED_PASS;
+            unvisitedTrackedCount = replicas.getTrackedChunkCount();
+        }
+        unvisitedTrackedCount = Math.min(unvisitedTrackedCount, replicas.getTrackedChunkCount());
+        for (int count = Math.min(unvisitedTrackedCount, MAX_TRACKED_CHUNKS_PER_TICK); count > 0; count--) {
+            unvisitedTrackedCount--;
+            ChunkId chunkId = replicas.rotateTrackedChunks();
+            if (leader != null) {
+                leader.revisitChunk(chunkId);
+            }
+        }
+    }
+
+    private final class ChangeListener implements StateListener {
+        @Override
+        public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+            if (before == null) {
+                return;
+            }
+            replicas.updateFile(before, after);
+            for (AddChunk chunk : before.getOpenChunks()) {
+                if (after == null || after.findOpenChunk(chunk.getChunkIndex()) == null) {
+                    handleChunkChange(new ChunkId(before.id(), chunk.getChunkIndex()));
+                }
+            }
+            if (leader != null) {
+                leader.onFileChanged(before, after);
+            }
+        }
+
+        @Override
+        public void onServerChanged(@Nullable ChunkServerRecord before, @Nullable ChunkServerRecord after) {
+            long storageId = requireNonNull(after != null ? after : before).getStorageId();
+            directory.updateRegistration(storageId);
+            if (leader != null) {
+                leader.onServerChanged(storageId);
+            }
+        }
+
+        private void handleChunkChange(ChunkId chunkId) {
+            replicas.refreshChunk(chunkId);
+            if (leader != null) {
+                leader.onChunkChanged(chunkId);
+            }
+        }
+    }
 }

@@ -1,0 +1,78 @@
+package io.leasefs.metadata.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed set of servers, from which one is selected in time that does not depend on their number.
+ *
+ * <p>A selection takes the lowest penalty among at most {@value #MAX_SAMPLE_COUNT} random samples, and stops at the
+ * second server without a penalty. Load and free space break ties, so this is a choice of two: it evens out load
+ * without sending every request between two heartbeats to one server. Samples are uniform over the servers at
+ * first and then over the failure domains, which finds a small domain beside a large one. A pool with at most
+ * {@value #MAX_SAMPLE_COUNT} servers is sampled without replacement, so its result has the lowest penalty of all.
+ */
+final class CandidatePool<C extends PlacementCandidate> {
+    /** The penalty of a server that must not be selected. */
+    static final int EXCLUDED = Integer.MAX_VALUE;
+
+    private static final int MAX_SAMPLE_COUNT = 64;
+    private static final int UNIFORM_SAMPLE_COUNT = 24;
+    private static final double MIN_AVAILABLE_FRACTION = 0.001;
+
+    private final List<C> candidates;
+    private final List<List<C>> domains;
+
+    CandidatePool(List<C> candidates) {
+        this.candidates = new ArrayList<>(candidates);
+        Map<String, List<C>> candidatesByDomain = new LinkedHashMap<>();
+        for (C candidate : candidates) {
+            candidatesByDomain
+                    .computeIfAbsent(candidate.getFailureDomain(), _ -> new ArrayList<>())
+                    .add(candidate);
+        }
+        this.domains = List.copyOf(candidatesByDomain.values());
+    }
+
+    /** Returns a server with a low penalty, or null if every sampled server is {@link #EXCLUDED}. */
+    @Nullable
+    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction) {
+        C best = null;
+        int bestPenalty = EXCLUDED;
+        int zeroPenaltyCount = 0;
+        int sampleCount = Math.min(candidates.size(), MAX_SAMPLE_COUNT);
+        for (int sampleIndex = 0; sampleIndex < sampleCount && zeroPenaltyCount < 2; sampleIndex++) {
+            C candidate = sampleCandidate(random, sampleIndex);
+            int penalty = penaltyFunction.applyAsInt(candidate);
+            if (penalty == 0) {
+                zeroPenaltyCount++;
+            }
+            if (penalty < bestPenalty
+                    || (best != null && penalty == bestPenalty && computeCost(candidate) < computeCost(best))) {
+                best = candidate;
+                bestPenalty = penalty;
+            }
+        }
+        return best;
+    }
+
+    private C sampleCandidate(RandomGenerator random, int sampleIndex) {
+        if (candidates.size() <= MAX_SAMPLE_COUNT) {
+            // One step of a Fisher-Yates shuffle.
+            Collections.swap(candidates, sampleIndex, random.nextInt(sampleIndex, candidates.size()));
+            return candidates.get(sampleIndex);
+        }
+        List<C> group = sampleIndex < UNIFORM_SAMPLE_COUNT ? candidates : domains.get(random.nextInt(domains.size()));
+        return group.get(random.nextInt(group.size()));
+    }
+
+    private static double computeCost(PlacementCandidate candidate) {
+        return (candidate.getWriteLoad() + 1.0) / Math.max(candidate.getAvailableFraction(), MIN_AVAILABLE_FRACTION);
+    }
+}

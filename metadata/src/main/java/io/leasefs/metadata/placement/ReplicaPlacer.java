@@ -1,0 +1,81 @@
+package io.leasefs.metadata.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The placement policy: which servers get a new replica, and which one gives up a surplus replica. */
+public final class ReplicaPlacer<C extends PlacementCandidate> {
+    private final CandidatePool<C> pool;
+    private final int candidateCount;
+
+    /** @param candidates the servers that can store a new replica now */
+    public ReplicaPlacer(List<C> candidates) {
+        candidateCount = candidates.size();
+        pool = new CandidatePool<>(candidates);
+    }
+
+    public boolean canPlacePipeline() {
+        return candidateCount >= Protocols.REPLICA_COUNT;
+    }
+
+    /**
+     * Returns the head, middle and tail of a writer's next pipeline. Requires {@link #canPlacePipeline}.
+     *
+     * @param domainLookup returns the failure domain of a storage id, or the empty string
+     */
+    public List<C> placePipeline(AllocatePipeline request, LongFunction<String> domainLookup, RandomGenerator random) {
+        var constraints = new PipelineConstraints(request, domainLookup);
+        List<C> members = new ArrayList<>(Protocols.REPLICA_COUNT);
+        while (members.size() < Protocols.REPLICA_COUNT) {
+            // A small pool is searched in full, and a large one cannot yield the two excluded servers in every sample.
+            members.add(requireNonNull(
+                    pool.selectCandidate(random, candidate -> constraints.computePenalty(candidate, members))));
+        }
+        return members;
+    }
+
+    /**
+     * Returns an allowed server for one more replica. In order of priority it avoids suspects, the failure domains of
+     * {@code holders}, and busy servers.
+     */
+    public @Nullable C placeCopy(
+            List<C> holders,
+            Predicate<C> isAllowed,
+            Predicate<C> isSuspect,
+            Predicate<C> isBusy,
+            RandomGenerator random) {
+        return pool.selectCandidate(random, candidate -> {
+            if (holders.contains(candidate) || !isAllowed.test(candidate)) {
+                return CandidatePool.EXCLUDED;
+            }
+            return (isSuspect.test(candidate) ? 2 * (holders.size() + 1) : 0)
+                    + 2 * countInDomain(holders, candidate)
+                    + (isBusy.test(candidate) ? 1 : 0);
+        });
+    }
+
+    /** Returns the holder in the most crowded failure domain, and among those the one with the least space. */
+    public static <C extends PlacementCandidate> C selectSurplusHolder(List<C> holders) {
+        return holders.stream()
+                .min(Comparator.<C>comparingInt(holder -> -countInDomain(holders, holder))
+                        .thenComparingDouble(PlacementCandidate::getAvailableFraction))
+                .orElseThrow();
+    }
+
+    private static int countInDomain(List<? extends PlacementCandidate> holders, PlacementCandidate candidate) {
+        int count = 0;
+        for (PlacementCandidate holder : holders) {
+            count += holder.getFailureDomain().equals(candidate.getFailureDomain()) ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,221 @@
+package io.leasefs.metadata.recovery;
+
+import io.leasefs.metadata.repair.CopyAttempts;
+import io.leasefs.metadata.repair.CopyRequest;
+import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fences and copies of one open chunk of a file in recovery. An answer or a copy counts only while the stream that
+ * reported it is open, so a server that restarts or dies is fenced again or drops out of the decision.
+ */
+final class ChunkRecovery {
+    private static final long FENCE_RETRY_TIMEOUT_NANOS = 3_000_000_000L;
+
+    private final LeaderScope scope;
+    private final ChunkId chunkId;
+    private final long pipelineId;
+    private final long epoch;
+    private final List<Member> members = new ArrayList<>();
+    private final List<FinishedCopy> finishedCopies = new ArrayList<>();
+    private final CopyAttempts copyAttempts = new CopyAttempts();
+
+    ChunkRecovery(LeaderScope scope, long fileId, long epoch, AddChunk chunk) {
+        this.scope = scope;
+        this.epoch = epoch;
+        chunkId = new ChunkId(fileId, chunk.getChunkIndex());
+        pipelineId = chunk.getPipelineId();
+        chunk.getMemberStorageIdsList().forEach(storageId -> members.add(new Member(storageId)));
+    }
+
+    int getChunkIndex() {
+        return chunkId.chunkIndex();
+    }
+
+    /** Drops the answers of closed streams, and fences each responsive member that has no answer. */
+    void fenceMembers() {
+        finishedCopies.removeIf(copy -> !copy.stream().isOpen());
+        for (Member member : members) {
+            if (member.stream != null && !member.stream.isOpen()) {
+                member.reset();
+            }
+            ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
+            if (member.answer != null
+                    || stream == null
+                    || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
+                continue;
+            }
+            FenceReplica.Builder fence = FenceReplica.newBuilder()
+                    .setFileId(chunkId.fileId())
+                    .setChunkIndex(chunkId.chunkIndex())
+                    .setPipelineId(pipelineId)
+                    .setVersion(epoch);
+            if (scope.commands().addCommand(stream, command -> command.addFences(fence))) {
+                if (member.stream == null) {
+                    member.firstFenceNanos = scope.getNanos();
+                }
+                member.stream = stream;
+                member.fenceNanos = scope.getNanos();
+            }
+        }
+    }
+
+    void recordAnswer(ReportStream stream, FenceResult answer) {
+        for (Member member : members) {
+            if (member.stream == stream && answer.getVersion() == epoch) {
+                member.answer = answer;
+            }
+        }
+    }
+
+    /** Returns whether a responsive member was first fenced less than {@code timeoutNanos} ago and has not answered. */
+    boolean expectsAnswer(long timeoutNanos) {
+        return members.stream()
+                .anyMatch(member -> member.answer == null
+                        && member.stream != null
+                        && member.stream.isResponsive()
+                        && scope.getNanos() - member.firstFenceNanos < timeoutNanos);
+    }
+
+    ChunkEvidence getEvidence() {
+        List<FenceResult> answers = new ArrayList<>(members.size());
+        for (Member member : members) {
+            if (member.answer != null) {
+                answers.add(member.answer);
+            }
+        }
+        return new ChunkEvidence(
+                chunkId.chunkIndex(), answers, listAwaitedServers().isEmpty());
+    }
+
+    /**
+     * Returns the names of the members that have not answered and are not destroyed. A member is destroyed if the log
+     * does not know it and it is not connected. A dead member may return with its disk, so it is awaited.
+     */
+    List<String> listAwaitedServers() {
+        List<String> names = new ArrayList<>();
+        for (Member member : members) {
+            if (member.answer == null) {
+                ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
+                ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
+                if (record != null) {
+                    names.add(record.getName());
+                } else if (stream != null) {
+                    names.add(stream.getServer().getHello().getName());
+                }
+            }
+        }
+        return names;
+    }
+
+    /** Returns the servers that are known to hold the extent of {@code seal} at the recovery's version. */
+    List<ServerState> listHolders(ChunkSeal seal) {
+        List<ServerState> holders = new ArrayList<>();
+        for (Member member : members) {
+            if (member.stream != null
+                    && member.answer != null
+                    && member.answer.getIsPresent()
+                    && member.answer.getIsVersionDurable()
+                    && coversSeal(member.answer.getDurable(), seal)) {
+                holders.add(member.stream.getServer());
+            }
+        }
+        for (FinishedCopy copy : finishedCopies) {
+            if (coversSeal(copy.extent(), seal)
+                    && !holders.contains(copy.stream().getServer())) {
+                holders.add(copy.stream().getServer());
+            }
+        }
+        return holders;
+    }
+
+    /** Tries to copy the selected replica to one more server. After a failure the members are fenced again. */
+    void startCopy(ChunkSeal seal, CopyScheduler copies, Runnable onCopyEnd) {
+        FenceResult selectedAnswer = getEvidence().selectAnswer().orElseThrow();
+        List<CopyRequest.Source> sources = new ArrayList<>();
+        List<ServerState> excludedServers = new ArrayList<>();
+        for (Member member : members) {
+            // A member's replica may be replaced only if it is fenced, and is known to hold less than the copy.
+            ServerState server = scope.directory().findServer(member.storageId);
+            if (server == null
+                    || (member.answer != null
+                            && !member.answer.getIsContinuous()
+                            && !coversSeal(member.answer.getDurable(), seal))) {
+                continue;
+            }
+            excludedServers.add(server);
+            if (member.answer != null && member.answer.equals(selectedAnswer) && server.isResponsive()) {
+                sources.add(new CopyRequest.Source(server, epoch));
+            }
+        }
+        for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
+            if (replica.hasData()
+                    && (replica.getState() != ReplicaState.UNSEALED
+                            || replica.report().getPipelineId() != pipelineId)) {
+                excludedServers.add(replica.stream().getServer());
+            }
+        }
+        CopyReplica command = CopyReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setVersion(epoch)
+                .setExtent(selectedAnswer.getDurable())
+                .setPipelineId(pipelineId)
+                .build();
+        copies.tryStartCopy(
+                new CopyRequest(command, sources, List.of(), listHolders(seal), excludedServers),
+                copyAttempts,
+                target -> {
+                    if (target == null) {
+                        members.forEach(Member::reset);
+                    } else {
+                        finishedCopies.add(new FinishedCopy(target, command.getExtent()));
+                    }
+                    onCopyEnd.run();
+                });
+    }
+
+    private static boolean coversSeal(Progress extent, ChunkSeal seal) {
+        return extent.getStartOffset() <= seal.getStartOffset() && extent.getEndOffset() >= seal.getEndOffset();
+    }
+
+    private record FinishedCopy(ReportStream stream, Progress extent) {}
+
+    private static final class Member {
+        final long storageId;
+
+        /** The stream on which the fence was sent. */
+        @Nullable
+        ReportStream stream;
+
+        @Nullable
+        FenceResult answer;
+
+        long firstFenceNanos;
+        long fenceNanos;
+
+        Member(long storageId) {
+            this.storageId = storageId;
+        }
+
+        void reset() {
+            stream = null;
+            answer = null;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.leasefs.metadata.recovery;
+
+import static io.leasefs.metadata.report.Alerts.createAlert;
+import static io.leasefs.metadata.report.Alerts.joinNames;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
+import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
+import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
+import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.FenceResult;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The recovery of one file at one epoch. Every call of {@link #advance} decides again from the answers at hand, and
+ * nothing is cut before the decision commits, so any leader can repeat any step.
+ */
+final class FileRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
+
+    /** How long a decision waits for a responsive member whose answer it does not strictly need. */
+    private static final long ANSWER_TIMEOUT_NANOS = 1_000_000_000;
+
+    private static final long ALERT_DELAY_NANOS = 2_000_000_000;
+    private static final int MIN_HOLDER_COUNT = 2;
+
+    private final LeaderScope scope;
+    private final FileInode file;
+    private final long startNanos;
+    private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
+    private @Nullable RecoveryDecision decision;
+    private boolean acceptsLoss;
+    private boolean isEditInFlight;
+
+    FileRecovery(LeaderScope scope, FileInode file) {
+        this.scope = scope;
+        this.file = file;
+        startNanos = scope.getNanos();
+        file.getOpenChunks()
+                .forEach(chunk -> chunksByIndex.put(
+                        chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk)));
+    }
+
+    long getEpoch() {
+        return file.epoch();
+    }
+
+    void acceptLoss() {
+        acceptsLoss = true;
+    }
+
+    void recordAnswer(ReportStream stream, FenceResult answer) {
+        ChunkRecovery chunk = chunksByIndex.get(answer.getChunkIndex());
+        if (chunk != null) {
+            chunk.recordAnswer(stream, answer);
+        }
+    }
+
+    /**
+     * Takes the next step that the answers allow.
+     *
+     * @param copies null while the view is incomplete
+     */
+    void advance(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
+        if (isEditInFlight) {
+            return;
+        }
+        chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
+        if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
+            return;
+        }
+        decision = RecoveryDecision.decideRecovery(
+                file.extents().getLength(),
+                file.flushPoint(),
+                chunksByIndex.values().stream().map(ChunkRecovery::getEvidence).toList(),
+                acceptsLoss);
+        if (!(decision instanceof CloseFile closeFile)) {
+            return;
+        }
+        boolean isReplicated = true;
+        for (ChunkSeal seal : closeFile.seals()) {
+            ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
+            // Bytes past the last acknowledged flush are about to become visible, so one disk must not be their only
+            // copy.
+            if (!acceptsLoss && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
+                isReplicated = false;
+                if (copies != null) {
+                    chunk.startCopy(seal, copies, onCopyEnd);
+                }
+            }
+        }
+        if (isReplicated) {
+            proposeFinish(closeFile);
+        }
+    }
+
+    /** Returns why the recovery of the file at {@code path} waits, or null if it is making progress. */
+    @Nullable
+    Alert describeWait(String path) {
+        if (decision == null || !isWaiting()) {
+            return null;
+        }
+        String acceptLoss = "`leasefs admin accept-data-loss " + path + "` closes the file with the available bytes.";
+        return switch (decision) {
+            case AwaitMembers(int chunkIndex) ->
+                createAlert(
+                        "recovery_waits_for_servers",
+                        "The recovery of %s waits for %s, which may hold the longest replica of chunk %d."
+                                .formatted(
+                                        path,
+                                        joinNames(chunksByIndex.get(chunkIndex).listAwaitedServers()),
+                                        chunkIndex),
+                        "Restore those servers. If one's disks are destroyed, run `leasefs admin remove-server NAME`. "
+                                + acceptLoss);
+            case ReplicasLost(int chunkIndex) ->
+                createAlert(
+                        "recovery_data_missing",
+                        "No pipeline member has a replica of open chunk %d of %s.".formatted(chunkIndex, path),
+                        "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
+            case BytesMissing(long coveredLength, long flushPoint) ->
+                createAlert(
+                        "recovery_data_missing",
+                        "The replicas of %s hold %d bytes, but %d bytes were flushed."
+                                .formatted(path, coveredLength, flushPoint),
+                        "Restore a disk that holds the missing bytes. Otherwise " + acceptLoss);
+            case CloseFile _ ->
+                createAlert(
+                        "recovery_waits_for_copy",
+                        "Only one server is known to hold the last bytes of %s. Their copy needs a complete view and another live server with free space."
+                                .formatted(path),
+                        "Restore the silent chunk servers, or run `leasefs admin declare-dead`. Otherwise "
+                                + acceptLoss);
+        };
+    }
+
+    boolean isWaiting() {
+        return decision != null && !isEditInFlight && scope.getNanos() - startNanos >= ALERT_DELAY_NANOS;
+    }
+
+    private void proposeFinish(CloseFile closeFile) {
+        isEditInFlight = true;
+        FinishRecovery.Builder finish = FinishRecovery.newBuilder()
+                .setFileId(file.id())
+                .setEpoch(file.epoch())
+                .setLength(closeFile.length())
+                .addAllSeals(closeFile.seals())
+                .setAcceptsLoss(acceptsLoss);
+        scope.proposeEdit(Edit.newBuilder().setFinishRecovery(finish), response -> {
+            isEditInFlight = false;
+            decision = null;
+            if (response.hasFailure()) {
+                LOG.debug(
+                        "The recovery of file {} did not finish: {}",
+                        file.id(),
+                        response.getFailure().getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,150 @@
+package io.leasefs.metadata.recovery;
+
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Lease;
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.FenceResults;
+import io.leasefs.protocol.wire.MetadataResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the recovery of every file whose lease the log has revoked. A file advances when an answer or a copy arrives,
+ * and on the lease clock otherwise. The files of one step share their fence messages and their log entry.
+ */
+public final class RecoveryManager {
+    private static final int MAX_FILES_PER_STEP = 256;
+    private static final int MAX_POLLED_FILES_PER_TICK = 2048;
+    private static final int MAX_ALERT_COUNT = 20;
+
+    private final LeaderScope scope;
+    private final BooleanSupplier isViewComplete;
+    private final CopyScheduler copies;
+    private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongLinkedOpenHashSet readyFileIds = new LongLinkedOpenHashSet();
+    private final Long2ObjectLinkedOpenHashMap<Consumer<MetadataResponse>> operatorCallbacks =
+            new Long2ObjectLinkedOpenHashMap<>();
+    private long startedCount;
+    private boolean isStepScheduled;
+    private boolean isClosed;
+
+    /** Resumes the recoveries that earlier leaders left unfinished. */
+    public RecoveryManager(LeaderScope scope, BooleanSupplier isViewComplete, CopyScheduler copies) {
+        this.scope = scope;
+        this.isViewComplete = isViewComplete;
+        this.copies = copies;
+        for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
+            onFileChanged(fileId, scope.state().getNamespace().findFile(fileId));
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+        operatorCallbacks.values().forEach(callback -> callback.accept(Responses.NOT_LEADER));
+        operatorCallbacks.clear();
+    }
+
+    /** Follows a committed change. {@code file} is null if the file is deleted. */
+    public void onFileChanged(long fileId, @Nullable FileInode file) {
+        FileRecovery recovery = recoveries.get(fileId);
+        if (file != null && file.isRecovering()) {
+            if (recovery == null || recovery.getEpoch() != file.epoch()) {
+                recoveries.put(fileId, new FileRecovery(scope, file));
+                startedCount++;
+                markReady(fileId);
+            }
+        } else if (recovery != null) {
+            recoveries.remove(fileId);
+            Consumer<MetadataResponse> callback = operatorCallbacks.remove(fileId);
+            if (callback != null) {
+                scope.loop().execute(() -> callback.accept(Responses.SUCCESS));
+            }
+        }
+    }
+
+    public void onFenceResults(ReportStream stream, FenceResults results) {
+        for (FenceResult result : results.getResultsList()) {
+            FileRecovery recovery = recoveries.get(result.getFileId());
+            if (recovery != null) {
+                recovery.recordAnswer(stream, result);
+                markReady(result.getFileId());
+            }
+        }
+    }
+
+    public void runPeriodicWork() {
+        for (int count = Math.min(recoveries.size(), MAX_POLLED_FILES_PER_TICK); count > 0; count--) {
+            long fileId = recoveries.firstLongKey();
+            recoveries.getAndMoveToLast(fileId);
+            markReady(fileId);
+        }
+    }
+
+    /** Closes a file that is in recovery with the bytes that are available, and then calls back. */
+    public void acceptDataLoss(FileInode file, Consumer<MetadataResponse> callback) throws LeaseFsException {
+        FileRecovery recovery = recoveries.get(file.id());
+        if (recovery == null) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "%s is not in lease recovery",
+                    scope.state().getNamespace().describeInode(file));
+        }
+        recovery.acceptLoss();
+        operatorCallbacks.merge(file.id(), callback, Consumer::andThen);
+        markReady(file.id());
+    }
+
+    public void describeRecoveries(ClusterStatus.Builder status) {
+        status.getStorageBuilder().setRecoveringFileCount(recoveries.size()).setStartedRecoveryCount(startedCount);
+        Namespace namespace = scope.state().getNamespace();
+        recoveries.long2ObjectEntrySet().stream()
+                .filter(entry -> entry.getValue().isWaiting())
+                .limit(MAX_ALERT_COUNT)
+                .forEach(entry -> {
+                    Alert alert = entry.getValue()
+                            .describeWait(namespace.describeInode(namespace.getInode(entry.getLongKey())));
+                    if (alert != null) {
+                        status.addAlerts(alert);
+                    }
+                });
+    }
+
+    private void markReady(long fileId) {
+        readyFileIds.add(fileId);
+        scheduleStep();
+    }
+
+    private void scheduleStep() {
+        if (!isStepScheduled && !readyFileIds.isEmpty()) {
+            isStepScheduled = true;
+            scope.loop().execute(this::advanceReadyFiles);
+        }
+    }
+
+    private void advanceReadyFiles() {
+        if (isClosed) {
+            return;
+        }
+        for (int count = 0; count < MAX_FILES_PER_STEP && !readyFileIds.isEmpty(); count++) {
+            long fileId = readyFileIds.removeFirstLong();
+            FileRecovery recovery = recoveries.get(fileId);
+            if (recovery != null) {
+                recovery.advance(isViewComplete.getAsBoolean() ? copies : null, () -> markReady(fileId));
+            }
+        }
+        isStepScheduled = false;
+        scheduleStep();
+    }
+}

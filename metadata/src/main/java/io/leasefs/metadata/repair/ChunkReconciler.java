@@ -1,0 +1,241 @@
+package io.leasefs.metadata.repair;
+
+import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.metadata.repair.CopyRequest.Source;
+import io.leasefs.metadata.report.ChunkReplicas;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.SealReplica;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Compares one chunk's reported replicas with the committed log and sends the commands that reduce the difference.
+ * The result depends on the current state alone, never on the event that caused the call, so any call may be
+ * repeated or replaced by a later one.
+ *
+ * <p>Seals and fences are sent at once. Deletes and copies wait for a complete view, and no replica of a nonempty
+ * chunk is deleted unless three others are confirmed in this term.
+ */
+final class ChunkReconciler {
+    /** The version with which the replicas of a deleted file are fenced. It is above every lease epoch. */
+    private static final long DELETED_FILE_VERSION = Long.MAX_VALUE;
+
+    /** After this time an unsealed replica on a responsive server no longer counts as about to be current. */
+    private static final long SEAL_TIMEOUT_NANOS = 10_000_000_000L;
+
+    private final LeaderScope scope;
+    private final BooleanSupplier isViewComplete;
+    private final RepairQueue queue;
+    private final PendingDeletes deletes;
+    private final CopyScheduler copies;
+    private final Runnable onCopyEnd;
+    private final Object2IntOpenHashMap<ChunkId> unknownCountsByChunk = new Object2IntOpenHashMap<>();
+    private long unknownReplicaCount;
+
+    ChunkReconciler(
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            RepairQueue queue,
+            PendingDeletes deletes,
+            CopyScheduler copies,
+            Runnable onCopyEnd) {
+        this.scope = scope;
+        this.isViewComplete = isViewComplete;
+        this.queue = queue;
+        this.deletes = deletes;
+        this.copies = copies;
+        this.onCopyEnd = onCopyEnd;
+    }
+
+    long getUnknownReplicaCount() {
+        return unknownReplicaCount;
+    }
+
+    /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
+    void reconcileChunk(ChunkId chunkId, boolean mayCopy) {
+        ChunkReplicas replicas = scope.replicas().getReplicas(chunkId);
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        List<TrackedReplica> unknownReplicas = List.of();
+        if (file == null) {
+            queue.removeChunk(chunkId);
+            if (scope.replicas().isFileDeleted(chunkId.fileId())) {
+                removeReplicasOfDeletedFile(chunkId, replicas);
+            } else {
+                unknownReplicas = replicas.trackedReplicas();
+            }
+        } else if (chunkId.chunkIndex() >= file.chunkCount()) {
+            unknownReplicas = replicas.trackedReplicas();
+            removeUnloggedReplicas(chunkId, file, unknownReplicas);
+        } else if (file.findOpenChunk(chunkId.chunkIndex()) == null) {
+            var census = new SealedChunkCensus(file, chunkId.chunkIndex(), replicas);
+            unknownReplicas = census.unknownReplicas;
+            sealReplicas(chunkId, census);
+            if (isViewComplete.getAsBoolean()) {
+                removeExcessReplicas(chunkId, census);
+                updateQueue(chunkId, census, mayCopy);
+            }
+        }
+        countUnknownReplicas(chunkId, unknownReplicas);
+    }
+
+    private void removeReplicasOfDeletedFile(ChunkId chunkId, ChunkReplicas replicas) {
+        for (TrackedReplica replica : replicas.trackedReplicas()) {
+            // A fence, unlike a delete, needs no complete view and tells the writer that its lease is lost.
+            if (replica.getState() == ReplicaState.UNSEALED
+                    && replica.getVersion() != DELETED_FILE_VERSION
+                    && replica.stream().isResponsive()) {
+                FenceReplica.Builder fence = FenceReplica.newBuilder()
+                        .setFileId(chunkId.fileId())
+                        .setChunkIndex(chunkId.chunkIndex())
+                        .setPipelineId(replica.report().getPipelineId())
+                        .setVersion(DELETED_FILE_VERSION);
+                scope.commands().addCommand(replica.stream(), command -> command.addFences(fence));
+            }
+        }
+        if (isViewComplete.getAsBoolean()) {
+            replicas.trackedReplicas().forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
+            replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
+        }
+    }
+
+    /** Deletes the empty replicas of a creation attempt that can no longer be logged. */
+    private void removeUnloggedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+        for (TrackedReplica replica : replicas) {
+            if (isViewComplete.getAsBoolean()
+                    && replica.getState() == ReplicaState.UNSEALED
+                    && !replica.hasData()
+                    && replica.report().getPipelineId() != 0
+                    && file.hasEpochEnded(replica.getVersion())
+                    && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
+                deletes.requestDelete(
+                        replica.stream(), chunkId, replica.report().getPipelineId());
+            }
+        }
+    }
+
+    private void sealReplicas(ChunkId chunkId, SealedChunkCensus census) {
+        for (TrackedReplica replica : census.unsealedReplicas) {
+            if (replica.stream().isResponsive()) {
+                SealReplica.Builder seal = SealReplica.newBuilder()
+                        .setFileId(chunkId.fileId())
+                        .setChunkIndex(chunkId.chunkIndex())
+                        .setVersion(census.version)
+                        .setStartOffset(census.startOffset)
+                        .setEndOffset(census.endOffset);
+                scope.commands().addCommand(replica.stream(), command -> command.addSeals(seal));
+            }
+        }
+    }
+
+    private void removeExcessReplicas(ChunkId chunkId, SealedChunkCensus census) {
+        if (census.invalidReplicas.isEmpty() && census.currentHolders.size() <= census.requiredCount) {
+            return;
+        }
+        List<ServerState> confirmedHolders = new ArrayList<>();
+        List<ReportStream> excessHolders = new ArrayList<>();
+        for (ReportStream holder : census.currentHolders) {
+            if (deletes.isPending(holder.getStorageId(), chunkId)) {
+                excessHolders.add(holder);
+            } else if (scope.isLive(holder)) {
+                confirmedHolders.add(holder.getServer());
+            }
+        }
+        if (confirmedHolders.size() < census.requiredCount) {
+            return;
+        }
+        while (confirmedHolders.size() > census.requiredCount) {
+            ServerState surplusHolder = ReplicaPlacer.selectSurplusHolder(confirmedHolders);
+            confirmedHolders.remove(surplusHolder);
+            excessHolders.add(surplusHolder.getStream());
+        }
+        census.invalidReplicas.forEach(replica -> excessHolders.add(replica.stream()));
+        excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
+    }
+
+    private void updateQueue(ChunkId chunkId, SealedChunkCensus census, boolean mayCopy) {
+        if (census.currentHolders.size() == census.requiredCount) {
+            queue.removeChunk(chunkId);
+            return;
+        }
+        long nowNanos = scope.getNanos();
+        RepairQueue.Entry entry = queue.findEntry(chunkId);
+        List<ReportStream> holders = new ArrayList<>(census.currentHolders);
+        for (ReportStream holder : census.expectedHolders) {
+            if (entry == null || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS || !holder.isResponsive()) {
+                holders.add(holder);
+            }
+        }
+        boolean needsCopy = holders.size() < census.requiredCount && (entry == null || nowNanos >= entry.graceEndNanos);
+        entry = queue.putChunk(chunkId, needsCopy ? holders.size() : RepairQueue.WATCH_LEVEL, nowNanos);
+        if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
+            startCopy(chunkId, census, holders, entry.copyAttempts);
+        }
+    }
+
+    private void startCopy(
+            ChunkId chunkId, SealedChunkCensus census, List<ReportStream> holders, CopyAttempts attempts) {
+        List<Source> currentSources = census.currentHolders.stream()
+                .filter(ReportStream::isResponsive)
+                .map(holder -> new Source(holder.getServer(), census.version))
+                .toList();
+        List<TrackedReplica> readableReplicas = census.invalidReplicas.stream()
+                .filter(replica -> replica.hasData() && replica.stream().isResponsive())
+                .toList();
+        List<Source> invalidSources = readableReplicas.stream()
+                .map(replica -> new Source(replica.stream().getServer(), replica.getVersion()))
+                .limit(2 * Protocols.REPLICA_COUNT)
+                .toList();
+        boolean isRebuild = currentSources.isEmpty();
+        if (isRebuild && !census.isCoveredBy(readableReplicas)) {
+            return;
+        }
+        List<ServerState> excludedServers = new ArrayList<>();
+        census.unknownReplicas.forEach(
+                replica -> excludedServers.add(replica.stream().getServer()));
+        for (TrackedReplica replica : census.invalidReplicas) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
+                excludedServers.add(replica.stream().getServer());
+            }
+        }
+        CopyReplica command = CopyReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setVersion(census.version)
+                .setExtent(
+                        Progress.newBuilder().setStartOffset(census.startOffset).setEndOffset(census.endOffset))
+                .build();
+        copies.tryStartCopy(
+                new CopyRequest(
+                        command,
+                        isRebuild ? invalidSources : currentSources,
+                        isRebuild ? List.of() : invalidSources,
+                        holders.stream().map(ReportStream::getServer).toList(),
+                        excludedServers),
+                attempts,
+                _ -> onCopyEnd.run());
+    }
+
+    private void countUnknownReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
+        int count = 0;
+        for (TrackedReplica replica : replicas) {
+            count += replica.hasData() ? 1 : 0;
+        }
+        int previousCount =
+                count == 0 ? unknownCountsByChunk.removeInt(chunkId) : unknownCountsByChunk.put(chunkId, count);
+        unknownReplicaCount += count - previousCount;
+    }
+}

@@ -1,0 +1,113 @@
+package io.leasefs.metadata.repair;
+
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.ReplicaState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sends delete commands, a bounded window per server, and remembers the unanswered ones.
+ *
+ * <p>Invariant: a replica with an unanswered delete licenses no other delete. Otherwise a delayed command and a
+ * second choice of the surplus replica would leave two. The record therefore outlives the connection, until the
+ * server's next stream has been live for long enough to report the old command's effect.
+ */
+final class PendingDeletes {
+    private static final int MAX_PENDING_PER_SERVER = 1024;
+    private static final long RETRY_TIMEOUT_NANOS = 5_000_000_000L;
+
+    private final LeaderScope scope;
+    private final Long2ObjectLinkedOpenHashMap<ServerDeletes> deletesByStorageId = new Long2ObjectLinkedOpenHashMap<>();
+    private long issuedCount;
+
+    PendingDeletes(LeaderScope scope) {
+        this.scope = scope;
+    }
+
+    long getIssuedCount() {
+        return issuedCount;
+    }
+
+    long countPendingDeletes() {
+        return deletesByStorageId.values().stream()
+                .filter(deletes -> deletes.stream.isOpen())
+                .mapToLong(deletes -> deletes.commands.size())
+                .sum();
+    }
+
+    boolean isPending(long storageId, ChunkId chunkId) {
+        ServerDeletes deletes = deletesByStorageId.get(storageId);
+        return deletes != null && deletes.commands.containsKey(chunkId);
+    }
+
+    /**
+     * Sends a delete, unless the server is silent, its window is full or the same command was sent recently.
+     *
+     * @param pipelineId if nonzero, only an unsealed replica with this pipeline id is deleted
+     */
+    void requestDelete(ReportStream stream, ChunkId chunkId, long pipelineId) {
+        if (!stream.isResponsive()) {
+            return;
+        }
+        ServerDeletes deletes =
+                deletesByStorageId.computeIfAbsent(stream.getStorageId(), _ -> new ServerDeletes(stream));
+        SentDelete previous = deletes.commands.get(chunkId);
+        if (previous == null
+                ? deletes.commands.size() >= MAX_PENDING_PER_SERVER
+                : previous.stream() == stream && scope.getNanos() - previous.sentNanos() < RETRY_TIMEOUT_NANOS) {
+            return;
+        }
+        DeleteReplica.Builder command = DeleteReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setPipelineId(pipelineId);
+        if (scope.commands().addCommand(stream, message -> message.addDeletes(command))) {
+            deletes.commands.put(chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != 0));
+            issuedCount++;
+        }
+    }
+
+    void handleReport(ReportStream stream, ChunkId chunkId, ReplicaState state) {
+        ServerDeletes deletes = deletesByStorageId.get(stream.getStorageId());
+        if (deletes != null) {
+            deletes.commands.computeIfPresent(
+                    chunkId, (_, sent) -> state == ReplicaState.REMOVED || sent.isConditional() ? null : sent);
+        }
+    }
+
+    /** Forgets the commands of closed connections whose effects have been reported, and those of removed servers. */
+    void expireDeletes() {
+        deletesByStorageId.values().removeIf(deletes -> {
+            long storageId = deletes.stream.getStorageId();
+            ReportStream stream = scope.directory().findResponsiveStream(storageId);
+            if (stream == null) {
+                return deletes.commands.isEmpty()
+                        || scope.state().getChunkServers().findServer(storageId) == null;
+            }
+            if (stream != deletes.stream || !scope.isLive(stream)) {
+                deletes.stream = stream;
+                deletes.expiryNanos = scope.getNanos() + RETRY_TIMEOUT_NANOS;
+            } else if (scope.getNanos() >= deletes.expiryNanos) {
+                deletes.commands.values().removeIf(sent -> !sent.stream().isOpen());
+                deletes.expiryNanos = Long.MAX_VALUE;
+            }
+            return deletes.commands.isEmpty();
+        });
+    }
+
+    private record SentDelete(ReportStream stream, long sentNanos, boolean isConditional) {}
+
+    private static final class ServerDeletes {
+        final Map<ChunkId, SentDelete> commands = new HashMap<>();
+        ReportStream stream;
+        long expiryNanos = Long.MAX_VALUE;
+
+        ServerDeletes(ReportStream stream) {
+            this.stream = stream;
+        }
+    }
+}

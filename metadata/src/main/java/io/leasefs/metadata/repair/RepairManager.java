@@ -1,0 +1,183 @@
+package io.leasefs.metadata.repair;
+
+import static io.leasefs.metadata.report.Alerts.createAlert;
+
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.report.Alerts;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides when the {@link ChunkReconciler} looks at which chunk. An event has its chunk reconciled promptly, but no
+ * event is needed: tracked chunks, queued chunks and deleted files are revisited until they are settled, and a sweep
+ * finds all others. Each step on the loop is bounded.
+ */
+public final class RepairManager implements LocationSweeper.FindingListener {
+    private static final int QUEUE_LEVEL_CAPACITY = 1 << 18;
+    private static final int MAX_CHANGED_CHUNKS = 1 << 18;
+    private static final int MAX_CHANGED_CHUNKS_PER_STEP = 1024;
+    private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
+    private static final int MAX_QUEUED_CHUNKS_PER_TICK = 512;
+    private static final int MAX_QUEUED_CHUNKS_PER_COPY = 8;
+    private static final int MAX_SAMPLED_MISSING_CHUNKS = 5;
+    private static final long REPORT_GRACE_NANOS = 1_000_000_000;
+
+    private final LeaderScope scope;
+    private final BooleanSupplier isViewComplete;
+    private final LocationSweeper sweeper;
+    private final RepairQueue queue = new RepairQueue(QUEUE_LEVEL_CAPACITY);
+    private final DeletedFileQueue deletedFiles;
+    private final PendingDeletes deletes;
+    private final ChunkReconciler reconciler;
+    private final LinkedHashSet<ChunkId> changedChunks = new LinkedHashSet<>();
+    private boolean isStepScheduled;
+    private boolean isClosed;
+
+    public RepairManager(
+            LeaderScope scope, BooleanSupplier isViewComplete, LocationSweeper sweeper, CopyScheduler copies) {
+        this.scope = scope;
+        this.isViewComplete = isViewComplete;
+        this.sweeper = sweeper;
+        deletedFiles = new DeletedFileQueue(scope.replicas());
+        deletes = new PendingDeletes(scope);
+        reconciler = new ChunkReconciler(
+                scope, isViewComplete, queue, deletes, copies, () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
+    }
+
+    public void close() {
+        isClosed = true;
+    }
+
+    public void reconcileChunk(ChunkId chunkId) {
+        reconciler.reconcileChunk(chunkId, false);
+    }
+
+    public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
+        deletes.handleReport(stream, chunkId, state);
+        if (scope.replicas().isFileDeleted(chunkId.fileId())) {
+            deletedFiles.addFile(chunkId.fileId());
+        }
+        markChanged(chunkId);
+    }
+
+    /** Reports a chunk that the log has just sealed, cut or deleted. */
+    public void onChunkChanged(ChunkId chunkId) {
+        if (isViewComplete.getAsBoolean()) {
+            RepairQueue.Entry entry = queue.putChunk(chunkId, RepairQueue.WATCH_LEVEL, scope.getNanos());
+            if (entry != null) {
+                entry.graceEndNanos = scope.getNanos() + REPORT_GRACE_NANOS;
+            }
+        }
+        markChanged(chunkId);
+    }
+
+    @Override
+    public void onSweepStart() {
+        queue.resetOverflowCounts();
+        deletedFiles.resetOverflow();
+    }
+
+    @Override
+    public void onChunkFound(ChunkId chunkId) {
+        if (queue.findEntry(chunkId) == null) {
+            reconcileChunk(chunkId);
+        }
+    }
+
+    @Override
+    public void onDeletedFileFound(long fileId) {
+        deletedFiles.addFile(fileId);
+    }
+
+    public void runPeriodicWork() {
+        deletes.expireDeletes();
+        if (!isViewComplete.getAsBoolean()) {
+            return;
+        }
+        visitQueue(MAX_QUEUED_CHUNKS_PER_TICK);
+        deletedFiles.visitChunks(MAX_DELETED_CHUNKS_PER_TICK, this::reconcileChunk);
+        if (queue.needsRefill() || deletedFiles.needsRefill()) {
+            sweeper.requestSweep();
+        }
+    }
+
+    public void describeRepair(ClusterStatus.Builder status) {
+        long missingCount = queue.countChunks(0);
+        long unknownCount = reconciler.getUnknownReplicaCount()
+                + scope.directory().getServers().stream()
+                        .mapToLong(server -> server.getStream().getUntrackedReplicaCount())
+                        .sum();
+        status.getStorageBuilder()
+                .setMissingChunkCount(missingCount)
+                .setUnderReplicatedChunkCount(queue.countChunks(1) + queue.countChunks(2))
+                .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
+                .setUnknownReplicaCount(unknownCount)
+                .setIssuedDeleteCount(deletes.getIssuedCount());
+        if (missingCount > 0) {
+            status.addAlerts(createAlert(
+                    "chunks_missing",
+                    missingCount + " chunks have no current replica, among them chunks of "
+                            + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
+                    "Restore the dead chunk servers. `leasefs fsck` lists the affected files."));
+        }
+        if (unknownCount > 0) {
+            status.addAlerts(createAlert(
+                    "unknown_replicas",
+                    unknownCount + " replicas hold data of chunks that the metadata log never issued.",
+                    "They are kept. They remain from lost metadata, or from a disk of another installation."));
+        }
+    }
+
+    private List<String> sampleFilesWithMissingChunks() {
+        Namespace namespace = scope.state().getNamespace();
+        return queue.listChunks(0, MAX_SAMPLED_MISSING_CHUNKS).stream()
+                .map(chunkId -> namespace.findFile(chunkId.fileId()))
+                .filter(Objects::nonNull)
+                .map(namespace::describeInode)
+                .distinct()
+                .toList();
+    }
+
+    private void visitQueue(int maxChunksPerLevel) {
+        for (int level = 0; level <= RepairQueue.WATCH_LEVEL; level++) {
+            for (ChunkId chunkId : queue.rotateChunks(level, maxChunksPerLevel)) {
+                reconciler.reconcileChunk(chunkId, true);
+            }
+        }
+    }
+
+    private void markChanged(ChunkId chunkId) {
+        if (changedChunks.size() >= MAX_CHANGED_CHUNKS) {
+            sweeper.requestSweep();
+            return;
+        }
+        changedChunks.add(chunkId);
+        scheduleStep();
+    }
+
+    private void scheduleStep() {
+        if (!isStepScheduled && !changedChunks.isEmpty()) {
+            isStepScheduled = true;
+            scope.loop().execute(this::reconcileChangedChunks);
+        }
+    }
+
+    private void reconcileChangedChunks() {
+        if (isClosed) {
+            return;
+        }
+        for (int count = 0; count < MAX_CHANGED_CHUNKS_PER_STEP && !changedChunks.isEmpty(); count++) {
+            reconcileChunk(changedChunks.removeFirst());
+        }
+        isStepScheduled = false;
+        scheduleStep();
+    }
+}

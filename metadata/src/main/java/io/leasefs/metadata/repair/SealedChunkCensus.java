@@ -1,0 +1,88 @@
+package io.leasefs.metadata.repair;
+
+import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.ChunkReplicas;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The reported replicas of one sealed chunk, classified against the log. */
+final class SealedChunkCensus {
+    /** The logged version, or 0 for an empty chunk, which no replica matches. */
+    final long version;
+
+    final long startOffset;
+    final long endOffset;
+    final int requiredCount;
+
+    /** Current replicas on members, silent ones included. */
+    final List<ReportStream> currentHolders = new ArrayList<>();
+
+    /** Replicas that have not learned of the seal. */
+    final List<TrackedReplica> unsealedReplicas = new ArrayList<>();
+
+    /** Replicas on members that have the logged version and are not yet confirmed as current. */
+    final List<ReportStream> expectedHolders = new ArrayList<>();
+
+    /** Stale and corrupt replicas, and sealed replicas of an empty chunk. */
+    final List<TrackedReplica> invalidReplicas = new ArrayList<>();
+
+    /** Replicas that a lost part of the log may have issued. Their bytes may differ, and they are never touched. */
+    final List<TrackedReplica> unknownReplicas = new ArrayList<>();
+
+    SealedChunkCensus(FileInode file, int chunkIndex, ChunkReplicas replicas) {
+        startOffset = file.extents().getStartOffset(chunkIndex);
+        endOffset = file.extents().getEndOffset(chunkIndex);
+        boolean isEmpty = startOffset == endOffset;
+        version = isEmpty ? 0 : file.extents().getVersion(chunkIndex);
+        requiredCount = isEmpty ? 0 : Protocols.REPLICA_COUNT;
+        for (ReportStream holder : replicas.sealedHolders()) {
+            if (holder.getServer().isMember()) {
+                currentHolders.add(holder);
+            }
+        }
+        int generation = getEpochGeneration(isEmpty ? file.epoch() : version);
+        for (TrackedReplica replica : replicas.trackedReplicas()) {
+            ReplicaState state = replica.getState();
+            boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
+            if (getEpochGeneration(replica.getVersion()) != generation
+                    || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)) {
+                unknownReplicas.add(replica);
+            } else if (!mayBeCurrent) {
+                invalidReplicas.add(replica);
+            } else {
+                if (state == ReplicaState.UNSEALED) {
+                    unsealedReplicas.add(replica);
+                }
+                if (replica.getVersion() == version
+                        && replica.stream().getServer().isMember()) {
+                    expectedHolders.add(replica.stream());
+                }
+            }
+        }
+    }
+
+    /** Returns whether {@code replicas}, which are stale or corrupt, may together hold the whole extent. */
+    boolean isCoveredBy(List<TrackedReplica> replicas) {
+        if (replicas.stream().anyMatch(replica -> replica.getState() == ReplicaState.CORRUPT)) {
+            return true;
+        }
+        long coveredOffset = startOffset;
+        for (Progress extent : replicas.stream()
+                .map(replica -> replica.report().getDurable())
+                .sorted(Comparator.comparingLong(Progress::getStartOffset))
+                .toList()) {
+            if (extent.getStartOffset() <= coveredOffset) {
+                coveredOffset = Math.max(coveredOffset, extent.getEndOffset());
+            }
+        }
+        return coveredOffset >= endOffset;
+    }
+}

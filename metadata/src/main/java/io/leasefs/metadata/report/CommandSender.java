@@ -1,0 +1,77 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.ReportCommand;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Batches a leader's commands into one message per server and turn of the loop. */
+public final class CommandSender {
+    private static final int MAX_ITEMS_PER_COMMAND = 4096;
+
+    private final EventLoop loop;
+    private final MetadataState state;
+    private final LeaderTerm term;
+    private final Map<ReportStream, ReportCommand.Builder> pendingCommands = new LinkedHashMap<>();
+    private boolean isClosed;
+
+    public CommandSender(EventLoop loop, MetadataState state, LeaderTerm term) {
+        this.loop = loop;
+        this.state = state;
+        this.term = term;
+    }
+
+    /** Sends the term and the applied position, unless the stream is closed or congested. */
+    public void sendPosition(ReportStream stream) {
+        addCommand(stream, _ -> {});
+    }
+
+    /**
+     * Lets {@code appender} add one item to the stream's next message.
+     *
+     * @return false if the stream is closed or congested; the caller tries again later
+     */
+    public boolean addCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
+        if (isClosed || !stream.isWritable()) {
+            return false;
+        }
+        if (pendingCommands.isEmpty()) {
+            loop.execute(this::flushCommands);
+        }
+        ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder());
+        appender.accept(command);
+        if (countItems(command) >= MAX_ITEMS_PER_COMMAND) {
+            sendCommand(stream, command);
+            pendingCommands.remove(stream);
+        }
+        return true;
+    }
+
+    /** Drops the unsent commands and refuses all later ones. */
+    public void close() {
+        isClosed = true;
+        pendingCommands.clear();
+    }
+
+    private void flushCommands() {
+        pendingCommands.forEach(this::sendCommand);
+        pendingCommands.clear();
+    }
+
+    private void sendCommand(ReportStream stream, ReportCommand.Builder command) {
+        stream.sendCommand(command.setTerm(term)
+                .setPosition(LogPositions.getAppliedPosition(state))
+                .build());
+    }
+
+    private static int countItems(ReportCommand.Builder command) {
+        return command.getSealsCount()
+                + command.getFencesCount()
+                + command.getDeletesCount()
+                + command.getCopiesCount()
+                + command.getVerificationsCount();
+    }
+}

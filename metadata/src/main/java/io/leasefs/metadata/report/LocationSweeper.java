@@ -1,0 +1,171 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans the location table on a worker, in bounded steps. A sweep clears retired slots and, for a leader, finds the
+ * chunks with too few or too many replicas and the deleted files. It runs only after an event that can change many
+ * chunks at once, so an idle cluster never sweeps.
+ *
+ * <p>Findings rest on the membership at the start of the sweep. They only nominate chunks, which the leader judges
+ * against the current state, and every later change of the membership requests another sweep.
+ */
+public final class LocationSweeper {
+    private static final int MAX_CHUNKS_PER_STEP = 1 << 20;
+    private static final int MAX_FINDINGS_PER_STEP = 1024;
+
+    /** Receives the findings of a sweep, on the loop. */
+    public interface FindingListener {
+        void onSweepStart();
+
+        /** Reports a sealed chunk with more or fewer sealed replicas on members than it needs. */
+        void onChunkFound(ChunkId chunkId);
+
+        void onDeletedFileFound(long fileId);
+    }
+
+    private final EventLoop loop;
+    private final Executor workerPool;
+    private final SlotTable slots;
+    private final LocationTable locations;
+    private @Nullable FindingListener listener;
+    private boolean isRequested;
+    private boolean isRunning;
+    private boolean isClosed;
+
+    public LocationSweeper(EventLoop loop, Executor workerPool, ServerDirectory directory, ReplicaIndex replicas) {
+        this.loop = loop;
+        this.workerPool = workerPool;
+        this.slots = directory.slots;
+        this.locations = replicas.locations;
+    }
+
+    public void setListener(@Nullable FindingListener newListener) {
+        listener = newListener;
+        requestSweep();
+    }
+
+    /** Has a sweep start after this call, if a listener is set. */
+    public void requestSweep() {
+        isRequested = listener != null;
+    }
+
+    /** Starts a sweep if one is needed and none is running. */
+    public void startPendingSweep() {
+        if (isRunning || !(isRequested || slots.hasRetiredSlots())) {
+            return;
+        }
+        isRequested = false;
+        isRunning = true;
+        if (listener != null) {
+            listener.onSweepStart();
+        }
+        runStep(new Sweep());
+    }
+
+    public void close() {
+        isClosed = true;
+    }
+
+    private void runStep(Sweep sweep) {
+        WorkerTasks.runOnWorker(workerPool, loop, sweep::scanFiles, findings -> {
+            if (isClosed) {
+                return;
+            }
+            if (listener != null) {
+                findings.chunkIds.forEach(listener::onChunkFound);
+                findings.deletedFileIds.forEach(listener::onDeletedFileFound);
+            }
+            if (sweep.isFinished()) {
+                slots.releaseSlots(sweep.retiredSlots);
+                isRunning = false;
+            } else {
+                runStep(sweep);
+            }
+        });
+    }
+
+    private static final class Findings {
+        final List<ChunkId> chunkIds = new ArrayList<>();
+        final LongList deletedFileIds = new LongArrayList();
+        long scannedChunkCount;
+
+        boolean isFull() {
+            return scannedChunkCount >= MAX_CHUNKS_PER_STEP
+                    || chunkIds.size() + deletedFileIds.size() >= MAX_FINDINGS_PER_STEP;
+        }
+    }
+
+    /** The cursor of one sweep. It is created on the loop, and one thread at a time uses it. */
+    private final class Sweep {
+        final IntList retiredSlots = slots.takeRetiredSlots();
+        private final BitSet retiredSlotSet = new BitSet();
+        private final IntPredicate isSlotRetired = retiredSlotSet::get;
+        private final BitSet nonMemberSlots = new BitSet();
+        private final boolean collectsFindings = listener != null;
+        private final IntArrayList chunkSlots = new IntArrayList();
+        private int nextShardIndex;
+        private long[] fileIds = LongArrays.EMPTY_ARRAY;
+        private int nextFileIndex;
+
+        Sweep() {
+            retiredSlots.forEach(retiredSlotSet::set);
+            for (ReportStream stream : slots.getStreams()) {
+                nonMemberSlots.set(stream.slot, !stream.getServer().isMember());
+            }
+        }
+
+        boolean isFinished() {
+            return nextFileIndex == fileIds.length && nextShardIndex == LocationTable.SHARD_COUNT;
+        }
+
+        Findings scanFiles() {
+            var findings = new Findings();
+            while (!isFinished() && !findings.isFull()) {
+                if (nextFileIndex == fileIds.length) {
+                    fileIds = locations.listFileIds(nextShardIndex++);
+                    nextFileIndex = 0;
+                } else {
+                    long fileId = fileIds[nextFileIndex++];
+                    locations.visitFile(fileId, file -> scanFile(fileId, file, findings));
+                }
+            }
+            return findings;
+        }
+
+        private void scanFile(long fileId, FileLocations file, Findings findings) {
+            int chunkLimit = file.getChunkLimit();
+            findings.scannedChunkCount += chunkLimit;
+            for (int chunkIndex = 0; chunkIndex < chunkLimit; chunkIndex++) {
+                file.removeReplicas(chunkIndex, isSlotRetired, chunkSlots);
+                if (!collectsFindings || file.isDeleted()) {
+                    continue;
+                }
+                int replicaCount = 0;
+                for (int index = 0; index < chunkSlots.size(); index++) {
+                    replicaCount += nonMemberSlots.get(chunkSlots.getInt(index)) ? 0 : 1;
+                }
+                int expectedCount = file.needsReplicas(chunkIndex) ? Protocols.REPLICA_COUNT : 0;
+                if (replicaCount != expectedCount) {
+                    findings.chunkIds.add(new ChunkId(fileId, chunkIndex));
+                }
+            }
+            if (collectsFindings && file.isDeleted()) {
+                findings.deletedFileIds.add(fileId);
+            }
+        }
+    }
+}

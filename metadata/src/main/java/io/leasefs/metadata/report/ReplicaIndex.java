@@ -1,0 +1,183 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every reported replica, on followers as on the leader. Sealed replicas that match the log are in the {@link
+ * LocationTable}; the few others are {@link TrackedReplica tracked} as reported. Nothing is judged on arrival, so a
+ * report that is older or newer than the applied log condemns no replica.
+ */
+public final class ReplicaIndex {
+    /** Beyond this many tracked replicas, further sealed ones are only counted. Beyond twice as many, none fits. */
+    private static final int MAX_TRACKED_REPLICAS = 2_000_000;
+
+    /** Bounds the array that one replica of a deleted file can allocate. A higher chunk index is tracked. */
+    private static final int MAX_DELETED_CHUNK_INDEX = 4096;
+
+    final LocationTable locations;
+
+    private final MetadataState state;
+    private final SlotTable slots;
+    private final LinkedHashMap<ChunkId, List<TrackedReplica>> trackedReplicas = new LinkedHashMap<>();
+    private int trackedReplicaCount;
+
+    public ReplicaIndex(MetadataState state, ServerDirectory directory) {
+        this.state = state;
+        slots = directory.slots;
+        locations = new LocationTable(slots::getSlotOwners);
+        state.getNamespace().iterateFiles().forEachRemaining(file -> {
+            if (file.extents().getCount() > 0) {
+                locations.putFile(file);
+            }
+        });
+    }
+
+    /** Follows a committed change. {@code after} is null for a deleted file. */
+    public void updateFile(FileInode before, @Nullable FileInode after) {
+        if (after == null) {
+            locations.markFileDeleted(before.id());
+        } else if (after.extents().getLength() != before.extents().getLength() || !after.isOpen()) {
+            locations.putFile(after);
+        }
+    }
+
+    public ChunkReplicas getReplicas(ChunkId chunkId) {
+        IntList chunkSlots = locations.getSlots(chunkId);
+        List<ReportStream> holders = new ArrayList<>(chunkSlots.size());
+        for (int index = 0; index < chunkSlots.size(); index++) {
+            ReportStream stream = slots.findStream(chunkSlots.getInt(index));
+            if (stream != null) {
+                holders.add(stream);
+            }
+        }
+        List<TrackedReplica> tracked = trackedReplicas.get(chunkId);
+        return new ChunkReplicas(
+                holders,
+                tracked == null
+                        ? List.of()
+                        : tracked.stream()
+                                .filter(replica -> !isSuperseded(replica, chunkSlots))
+                                .toList());
+    }
+
+    /** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
+    public int getChunkLimit(long fileId) {
+        return locations.getChunkLimit(fileId);
+    }
+
+    public boolean isFileDeleted(long fileId) {
+        return state.getNamespace().findFile(fileId) == null
+                && state.getIdAllocator().isInodeIdIssued(fileId);
+    }
+
+    public int getTrackedChunkCount() {
+        return trackedReplicas.size();
+    }
+
+    /** Refreshes and returns the tracked chunk that this method returned least recently. There must be one. */
+    public ChunkId rotateTrackedChunks() {
+        Map.Entry<ChunkId, List<TrackedReplica>> entry = trackedReplicas.firstEntry();
+        trackedReplicas.putLast(entry.getKey(), entry.getValue());
+        refreshChunk(entry.getKey());
+        return entry.getKey();
+    }
+
+    /** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
+    public void refreshChunk(ChunkId chunkId) {
+        if (!trackedReplicas.containsKey(chunkId)) {
+            return;
+        }
+        IntList chunkSlots = locations.getSlots(chunkId);
+        untrackReplicas(
+                chunkId,
+                replica -> isSuperseded(replica, chunkSlots)
+                        || (replica.getState() == ReplicaState.SEALED
+                                && replica.stream().isOpen
+                                && addSealedReplica(chunkId, replica.getVersion(), replica.stream())));
+    }
+
+    /**
+     * Replaces what is known about one chunk on the stream's server.
+     *
+     * @return false if the replica must be tracked and the limit is reached
+     */
+    boolean applyReport(ReportStream stream, ReplicaReport report) {
+        var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        boolean isSealed = report.getState() == ReplicaState.SEALED;
+        if (isSealed != hasReportedSealed(stream, chunkId)) {
+            stream.sealedDigest ^= chunkId.computeDigest();
+        }
+        untrackReplicas(chunkId, replica -> replica.stream().getStorageId() == stream.getStorageId());
+        if (isSealed && addSealedReplica(chunkId, report.getVersion(), stream)) {
+            return true;
+        }
+        locations.removeReplica(chunkId, stream.getStorageId());
+        if (report.getState() == ReplicaState.REMOVED) {
+            return true;
+        }
+        if (isSealed && trackedReplicaCount >= MAX_TRACKED_REPLICAS) {
+            stream.untrackedReplicaCount++;
+            return true;
+        }
+        if (trackedReplicaCount >= 2 * MAX_TRACKED_REPLICAS) {
+            return false;
+        }
+        trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(new TrackedReplica(stream, report));
+        trackedReplicaCount++;
+        return true;
+    }
+
+    /** A tracked report removes its server from the table, so a slot of that server comes from a later slice. */
+    private boolean isSuperseded(TrackedReplica replica, IntList chunkSlots) {
+        long[] slotOwners = slots.getSlotOwners();
+        for (int index = 0; index < chunkSlots.size(); index++) {
+            if (slotOwners[chunkSlots.getInt(index)] == replica.stream().getStorageId()) {
+                return true;
+            }
+        }
+        return replica.stream().isRetired;
+    }
+
+    private boolean hasReportedSealed(ReportStream stream, ChunkId chunkId) {
+        for (TrackedReplica replica : trackedReplicas.getOrDefault(chunkId, List.of())) {
+            if (replica.stream() == stream && replica.getState() == ReplicaState.SEALED) {
+                return true;
+            }
+        }
+        return locations.getSlots(chunkId).contains(stream.slot);
+    }
+
+    private boolean addSealedReplica(ChunkId chunkId, long version, ReportStream stream) {
+        if (locations.addReplica(chunkId, version, stream.slot)) {
+            return true;
+        }
+        if (chunkId.chunkIndex() <= MAX_DELETED_CHUNK_INDEX && isFileDeleted(chunkId.fileId())) {
+            locations.addDeletedReplica(chunkId, stream.slot);
+            return true;
+        }
+        return false;
+    }
+
+    private void untrackReplicas(ChunkId chunkId, Predicate<TrackedReplica> filter) {
+        List<TrackedReplica> replicas = trackedReplicas.get(chunkId);
+        if (replicas != null) {
+            trackedReplicaCount -= replicas.size();
+            replicas.removeIf(filter);
+            trackedReplicaCount += replicas.size();
+            if (replicas.isEmpty()) {
+                trackedReplicas.remove(chunkId);
+            }
+        }
+    }
+}

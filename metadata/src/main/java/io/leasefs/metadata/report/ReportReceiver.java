@@ -1,0 +1,282 @@
+package io.leasefs.metadata.report;
+
+import static io.leasefs.metadata.report.LogPositions.POSITION_ORDER;
+
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.report.LocationTable.SliceResult;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealedSlice;
+import io.leasefs.protocol.wire.ServerHello;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the report streams, on followers as on the leader.
+ *
+ * <p>One server's messages are applied in order, and each only once the log has reached its position. Slices run on
+ * the worker pool, one per server at a time, so different servers' full reports are applied in parallel. Signs of
+ * life take effect on arrival. Any inconsistency closes the connection, and the server reports again from nothing.
+ */
+public final class ReportReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(ReportReceiver.class);
+
+    private static final long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
+    private static final long CONNECTION_TIMEOUT_NANOS = 30_000_000_000L;
+
+    /** Above this many held bytes a connection is no longer read. */
+    private static final long MAX_HELD_BYTES = 1 << 20;
+
+    private static final int HELD_MESSAGE_OVERHEAD_BYTES = 256;
+    private static final ReportCommand PULL_COMMAND =
+            ReportCommand.newBuilder().setPullSliceCount(1).build();
+
+    private final EventLoop loop;
+    private final Executor workerPool;
+    private final MetadataState state;
+    private final ServerDirectory directory;
+    private final ReplicaIndex replicas;
+    private final Set<ReportStream> streamsAwaitingLog = new LinkedHashSet<>();
+    private ReportListener listener = ReportListener.FOLLOWER;
+    private long nowNanos;
+    private boolean isClosed;
+
+    public ReportReceiver(
+            EventLoop loop,
+            Executor workerPool,
+            MetadataState state,
+            ServerDirectory directory,
+            ReplicaIndex replicas) {
+        this.loop = loop;
+        this.workerPool = workerPool;
+        this.state = state;
+        this.directory = directory;
+        this.replicas = replicas;
+    }
+
+    /** Sets the listener, and tells it of the open streams and of the positions that they wait for. */
+    public void setListener(ReportListener newListener) {
+        listener = newListener;
+        for (ServerState server : directory.getServers()) {
+            ReportStream stream = server.getStream();
+            if (stream.isOpen) {
+                checkPosition(stream);
+                listener.onStreamOpened(stream);
+            }
+        }
+    }
+
+    public ConnectionListener<ReportMessage> acceptConnection(Connection<ReportCommand> connection) {
+        return new ConnectionListener<>() {
+            private @Nullable ReportStream stream;
+
+            @Override
+            public void onMessage(ReportMessage message, ByteBuf payload) {
+                String violation = ReportValidator.findViolation(message, stream == null);
+                if (violation != null || isClosed) {
+                    if (violation != null) {
+                        LOG.warn("Closing a report connection: {}", violation);
+                    }
+                    closeConnection();
+                } else if (stream == null) {
+                    stream = openStream(connection, message);
+                } else {
+                    receiveMessage(stream, message);
+                }
+            }
+
+            @Override
+            public void onClose(Failure cause) {
+                closeConnection();
+            }
+
+            private void closeConnection() {
+                if (stream == null) {
+                    connection.close();
+                } else {
+                    closeStream(stream);
+                }
+            }
+        };
+    }
+
+    /** Applies the messages that waited for the log. */
+    public void releaseHeldMessages() {
+        if (!streamsAwaitingLog.isEmpty()) {
+            List<ReportStream> streams = new ArrayList<>(streamsAwaitingLog);
+            streamsAwaitingLog.clear();
+            streams.forEach(this::drainMessages);
+        }
+    }
+
+    /** Detects silent servers. The caller caps {@code elapsedNanos}, so that its own pause is not their silence. */
+    public void advanceClock(long elapsedNanos) {
+        nowNanos += elapsedNanos;
+        for (ServerState server : directory.getServers()) {
+            ReportStream stream = server.getStream();
+            long silenceNanos = nowNanos - stream.lastMessageNanos;
+            if (silenceNanos > CONNECTION_TIMEOUT_NANOS) {
+                closeStream(stream);
+            } else if (silenceNanos > SILENCE_TIMEOUT_NANOS) {
+                directory.setResponsive(server, false);
+            }
+        }
+        directory.retireStreams();
+    }
+
+    public void close() {
+        isClosed = true;
+        directory.getServers().forEach(server -> closeStream(server.getStream()));
+    }
+
+    private @Nullable ReportStream openStream(Connection<ReportCommand> connection, ReportMessage message) {
+        ServerHello hello = message.getHello();
+        ServerState server = directory.findServer(hello.getEndpoint().getStorageId());
+        if (server != null) {
+            closeStream(server.getStream());
+        }
+        ReportStream stream = directory.openStream(connection, hello);
+        if (stream == null) {
+            LOG.warn("Refusing the report of chunk server {}: all stream slots are in use", hello.getName());
+            connection.close();
+            return null;
+        }
+        receiveMessage(stream, message);
+        stream.sendCommand(PULL_COMMAND);
+        listener.onStreamOpened(stream);
+        return stream;
+    }
+
+    private void receiveMessage(ReportStream stream, ReportMessage message) {
+        stream.lastMessageNanos = nowNanos;
+        directory.setResponsive(stream.getServer(), true);
+        stream.seenPosition = message.getSeenPosition();
+        checkPosition(stream);
+        if (message.hasHeartbeat()) {
+            directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
+            message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
+            if (stream.isWritable()) {
+                stream.sendCommand(ReportCommand.getDefaultInstance());
+            }
+        }
+        stream.heldMessages.add(message);
+        updateHeldBytes(stream, computeHeldBytes(message));
+        drainMessages(stream);
+    }
+
+    private void checkPosition(ReportStream stream) {
+        if (isAhead(stream.seenPosition)) {
+            listener.onPositionAhead(stream, stream.seenPosition);
+        }
+    }
+
+    private boolean isAhead(LogPosition position) {
+        return POSITION_ORDER.compare(position, LogPositions.getAppliedPosition(state)) > 0;
+    }
+
+    private void drainMessages(ReportStream stream) {
+        while (!stream.getServer().isSliceInFlight && !stream.heldMessages.isEmpty()) {
+            if (isAhead(stream.heldMessages.element().getSeenPosition())) {
+                streamsAwaitingLog.add(stream);
+                return;
+            }
+            ReportMessage message = stream.heldMessages.remove();
+            updateHeldBytes(stream, -computeHeldBytes(message));
+            applyMessage(stream, message);
+        }
+    }
+
+    private static long computeHeldBytes(ReportMessage message) {
+        return HELD_MESSAGE_OVERHEAD_BYTES
+                + (message.hasSlice() ? 20L * message.getSlice().getVersionsCount() : message.getSerializedSize());
+    }
+
+    private static void updateHeldBytes(ReportStream stream, long byteCountChange) {
+        boolean wasReadEnabled = stream.heldByteCount <= MAX_HELD_BYTES;
+        stream.heldByteCount += byteCountChange;
+        if (wasReadEnabled != (stream.heldByteCount <= MAX_HELD_BYTES)) {
+            stream.connection.setReadEnabled(!wasReadEnabled);
+        }
+    }
+
+    private void applyMessage(ReportStream stream, ReportMessage message) {
+        switch (message.getBodyCase()) {
+            case CHANGES -> applyReports(stream, message.getChanges().getReplicasList());
+            case SLICE -> startSlice(stream, message.getSlice());
+            case HEARTBEAT -> {
+                if (stream.isReportComplete && message.getHeartbeat().getSealedDigest() != stream.sealedDigest) {
+                    rejectStream(stream, "its sealed_digest differs from the digest of its reported replicas");
+                }
+            }
+            case TERM_ACCEPTED -> stream.acceptedTerm = message.getTermAccepted();
+            case TERM_REJECTED -> listener.onTermRejected(stream, message.getTermRejected());
+            case FENCE_RESULTS -> listener.onFenceResults(stream, message.getFenceResults());
+            case COPY_RESULT -> listener.onCopyResult(message.getCopyResult());
+            case HELLO, BODY_NOT_SET -> {}
+        }
+    }
+
+    private void applyReports(ReportStream stream, List<ReplicaReport> reports) {
+        for (ReplicaReport report : reports) {
+            if (!replicas.applyReport(stream, report)) {
+                rejectStream(stream, "the limit of unsealed, stale and corrupt replicas is reached");
+                return;
+            }
+            listener.onReplicaReported(
+                    stream, new ChunkId(report.getFileId(), report.getChunkIndex()), report.getState());
+        }
+    }
+
+    private void startSlice(ReportStream stream, SealedSlice slice) {
+        stream.getServer().isSliceInFlight = true;
+        int slot = stream.slot;
+        WorkerTasks.runOnWorker(
+                workerPool,
+                loop,
+                () -> replicas.locations.applySlice(slice, slot),
+                result -> finishSlice(stream, slice.getIsLast(), result));
+    }
+
+    private void finishSlice(ReportStream stream, boolean isLast, SliceResult result) {
+        ServerState server = stream.getServer();
+        server.isSliceInFlight = false;
+        if (stream.isOpen) {
+            stream.sealedDigest ^= result.digestChange();
+            applyReports(stream, result.unmatchedReplicas());
+        }
+        if (stream.isOpen && isLast) {
+            stream.isReportComplete = true;
+            listener.onReportComplete();
+        } else if (stream.isOpen) {
+            stream.sendCommand(PULL_COMMAND);
+        }
+        drainMessages(server.getStream());
+    }
+
+    private void rejectStream(ReportStream stream, String reason) {
+        LOG.warn(
+                "Closing the report connection of chunk server {}: {}",
+                stream.getServer().getHello().getName(),
+                reason);
+        closeStream(stream);
+    }
+
+    private void closeStream(ReportStream stream) {
+        streamsAwaitingLog.remove(stream);
+        directory.closeStream(stream);
+    }
+}

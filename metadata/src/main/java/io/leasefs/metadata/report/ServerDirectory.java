@@ -1,0 +1,140 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.metadata.namespace.ChunkServerTable;
+import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ServerHello;
+import io.leasefs.protocol.wire.ServerUsage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
+public final class ServerDirectory {
+    final SlotTable slots = new SlotTable();
+
+    private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
+    private final ChunkServerTable registrations;
+    private final long chunkSizeBytes;
+
+    /** Null after a change of any server's eligibility. */
+    private @Nullable ReplicaPlacer<ServerState> placer;
+
+    public ServerDirectory(ChunkServerTable registrations, long chunkSizeBytes) {
+        this.registrations = registrations;
+        this.chunkSizeBytes = chunkSizeBytes;
+    }
+
+    public @Nullable ServerState findServer(long storageId) {
+        return servers.get(storageId);
+    }
+
+    public @Nullable ReportStream findResponsiveStream(long storageId) {
+        ServerState server = servers.get(storageId);
+        return server != null && server.isResponsive ? server.getStream() : null;
+    }
+
+    public Collection<ServerState> getServers() {
+        return Collections.unmodifiableCollection(servers.values());
+    }
+
+    private boolean hasSpace(ServerState server) {
+        return server.usage.getAvailableBytes() >= chunkSizeBytes;
+    }
+
+    /** Returns the placement policy over the responsive members that have space for a chunk. */
+    public ReplicaPlacer<ServerState> getPlacer() {
+        if (placer == null) {
+            placer = new ReplicaPlacer<>(servers.values().stream()
+                    .filter(server -> server.isResponsive && server.isMember() && hasSpace(server))
+                    .toList());
+        }
+        return placer;
+    }
+
+    /** Takes over the log's current record of a server. */
+    public void updateRegistration(long storageId) {
+        ServerState server = servers.get(storageId);
+        if (server != null) {
+            server.registration = registrations.findServer(storageId);
+            placer = null;
+        }
+    }
+
+    /** Starts a server's next stream, after the caller closed its previous one. Returns null if no slot is free. */
+    @Nullable
+    ReportStream openStream(Connection<ReportCommand> connection, ServerHello hello) {
+        long storageId = hello.getEndpoint().getStorageId();
+        ServerState server = servers.get(storageId);
+        if (server == null) {
+            server = new ServerState(hello);
+        }
+        var stream = new ReportStream(connection, server);
+        stream.slot = slots.allocateSlot(stream, storageId);
+        if (stream.slot == SlotTable.NO_SLOT) {
+            return null;
+        }
+        servers.put(storageId, server);
+        server.streams.add(stream);
+        server.hello = hello;
+        server.readEndpoint = hello.getEndpoint().toBuilder().clearBootId().build();
+        updateUsage(server, hello.getUsage());
+        updateRegistration(storageId);
+        return stream;
+    }
+
+    void closeStream(ReportStream stream) {
+        if (stream.isOpen) {
+            stream.isOpen = false;
+            stream.heldMessages.clear();
+            stream.connection.close();
+            setResponsive(stream.getServer(), false);
+        }
+    }
+
+    void updateUsage(ServerState server, ServerUsage usage) {
+        boolean hadSpace = hasSpace(server);
+        server.usage = usage;
+        server.assignedReplicaCount = 0;
+        if (hadSpace != hasSpace(server)) {
+            placer = null;
+        }
+    }
+
+    void setResponsive(ServerState server, boolean isResponsive) {
+        if (server.isResponsive != isResponsive) {
+            server.isResponsive = isResponsive;
+            placer = null;
+        }
+    }
+
+    /** Retires the streams that a full report supersedes, and the closed streams of servers that are not members. */
+    void retireStreams() {
+        var iterator = servers.values().iterator();
+        while (iterator.hasNext()) {
+            ServerState server = iterator.next();
+            ReportStream lastStream = server.getStream();
+            int retiredCount = 0;
+            if (!lastStream.isOpen && !server.isMember()) {
+                retiredCount = server.streams.size();
+            } else if (lastStream.isReportComplete) {
+                retiredCount = server.streams.size() - 1;
+            }
+            if (retiredCount == 0 || server.isSliceInFlight) {
+                continue;
+            }
+            List<ReportStream> retiredStreams = server.streams.subList(0, retiredCount);
+            for (ReportStream stream : retiredStreams) {
+                stream.isRetired = true;
+                slots.retireSlot(stream.slot);
+            }
+            retiredStreams.clear();
+            if (server.streams.isEmpty()) {
+                iterator.remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.metadata.placement.PlacementCandidate;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.ServerHello;
+import io.leasefs.protocol.wire.ServerUsage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one chunk server has reported about itself. It exists while the server has a stream that is not retired. */
+public final class ServerState implements PlacementCandidate {
+    /** In order of creation. Only the last one can be open. */
+    final List<ReportStream> streams = new ArrayList<>();
+
+    ServerHello hello;
+    ServerEndpoint readEndpoint = ServerEndpoint.getDefaultInstance();
+    ServerUsage usage = ServerUsage.getDefaultInstance();
+    int assignedReplicaCount;
+    boolean isResponsive;
+
+    /** While a worker applies a slice, no other message of this server is applied and no stream is retired. */
+    boolean isSliceInFlight;
+
+    /** The log's record of this server, if it has one. */
+    @Nullable
+    ChunkServerRecord registration;
+
+    ServerState(ServerHello hello) {
+        this.hello = hello;
+    }
+
+    @Override
+    public long getStorageId() {
+        return hello.getEndpoint().getStorageId();
+    }
+
+    public ServerHello getHello() {
+        return hello;
+    }
+
+    @Override
+    public String getFailureDomain() {
+        return hello.getFailureDomain();
+    }
+
+    /** Returns the endpoint without a boot id. */
+    public ServerEndpoint getReadEndpoint() {
+        return readEndpoint;
+    }
+
+    public ServerUsage getUsage() {
+        return usage;
+    }
+
+    /** Returns the most recent stream, which may be closed. */
+    public ReportStream getStream() {
+        return streams.getLast();
+    }
+
+    /** Returns whether the server is connected and has recently sent a message. */
+    public boolean isResponsive() {
+        return isResponsive;
+    }
+
+    /** Returns whether the server is registered and not declared dead, so that its replicas count. */
+    public boolean isMember() {
+        return registration != null && !registration.getIsDead();
+    }
+
+    @Override
+    public long getWriteLoad() {
+        return Integer.toUnsignedLong(usage.getReceivingReplicaCount()) + assignedReplicaCount;
+    }
+
+    @Override
+    public double getAvailableFraction() {
+        return (double) usage.getAvailableBytes() / (double) Math.max(usage.getCapacityBytes(), 1);
+    }
+
+    public void recordAssignment() {
+        assignedReplicaCount++;
+    }
+}

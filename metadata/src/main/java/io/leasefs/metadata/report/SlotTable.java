@@ -1,0 +1,86 @@
+package io.leasefs.metadata.report;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the report streams. The location table stores these slots instead of servers, so retiring one slot
+ * invalidates all locations that a stream reported without a list of them. A slot is reused only after a sweep that
+ * began after its retirement has cleared it from the table.
+ */
+final class SlotTable {
+    static final int NO_SLOT = 0;
+    private static final int MAX_SLOT = (1 << FileLocations.SLOT_BITS) - 1;
+
+    private final List<@Nullable ReportStream> streamsBySlot = new ArrayList<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private IntArrayList retiredSlots = new IntArrayList();
+    private volatile long[] slotOwners = new long[16];
+
+    SlotTable() {
+        streamsBySlot.add(null);
+    }
+
+    /** Returns a slot for {@code stream}, or {@link #NO_SLOT} if all are in use. */
+    int allocateSlot(ReportStream stream, long storageId) {
+        if (freeSlots.isEmpty()) {
+            if (streamsBySlot.size() > MAX_SLOT) {
+                return NO_SLOT;
+            }
+            freeSlots.add(streamsBySlot.size());
+            streamsBySlot.add(null);
+        }
+        int slot = freeSlots.popInt();
+        streamsBySlot.set(slot, stream);
+        long[] owners = slotOwners;
+        if (slot >= owners.length) {
+            owners = Arrays.copyOf(owners, 2 * slot);
+        }
+        owners[slot] = storageId;
+        slotOwners = owners;
+        return slot;
+    }
+
+    void retireSlot(int slot) {
+        streamsBySlot.set(slot, null);
+        retiredSlots.add(slot);
+    }
+
+    /** Returns the stream of a slot, or null if the slot is retired. */
+    @Nullable
+    ReportStream findStream(int slot) {
+        return streamsBySlot.get(slot);
+    }
+
+    /**
+     * Returns the storage id of each slot. Any thread may call it. A caller that holds a shard's monitor sees the
+     * owner of every slot in that shard.
+     */
+    long[] getSlotOwners() {
+        return slotOwners;
+    }
+
+    List<ReportStream> getStreams() {
+        return streamsBySlot.stream().filter(Objects::nonNull).toList();
+    }
+
+    boolean hasRetiredSlots() {
+        return !retiredSlots.isEmpty();
+    }
+
+    /** Hands the retired slots to a sweep, which passes them to {@link #releaseSlots} when it ends. */
+    IntList takeRetiredSlots() {
+        IntList slots = retiredSlots;
+        retiredSlots = new IntArrayList();
+        return slots;
+    }
+
+    void releaseSlots(IntList slots) {
+        freeSlots.addAll(slots);
+    }
+}

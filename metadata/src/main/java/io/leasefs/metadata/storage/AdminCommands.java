@@ -1,0 +1,116 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.IdAllocator;
+import io.leasefs.metadata.recovery.RecoveryManager;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The operator's decisions for the cases in which the system waits rather than guesses. */
+final class AdminCommands {
+    private final LeaderScope scope;
+    private final RecoveryManager recoveries;
+    private final MetadataLossGuard lossGuard;
+
+    AdminCommands(LeaderScope scope, RecoveryManager recoveries, MetadataLossGuard lossGuard) {
+        this.scope = scope;
+        this.recoveries = recoveries;
+        this.lossGuard = lossGuard;
+    }
+
+    /** Calls back once the command has taken effect, or has failed. */
+    void runCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
+        try {
+            Failure refusal = lossGuard.findRefusal();
+            if (refusal != null && !request.hasAcceptMetadataLoss()) {
+                throw LeaseFsException.fromFailure(refusal);
+            }
+            switch (request.getCommandCase()) {
+                case REMOVE_SERVER_NAME -> removeServer(request.getRemoveServerName(), callback);
+                case DECLARE_SILENT_SERVERS_DEAD -> declareSilentServersDead(callback);
+                case ACCEPT_DATA_LOSS_PATH ->
+                    recoveries.acceptDataLoss(
+                            scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
+                            callback);
+                case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(callback);
+                case OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->
+                    throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
+            }
+        } catch (LeaseFsException error) {
+            callback.accept(Responses.wrapFailure(error.getFailure()));
+        }
+    }
+
+    private void removeServer(String name, Consumer<MetadataResponse> callback) throws LeaseFsException {
+        ChunkServerRecord server = scope.state().getChunkServers().findServerByName(name);
+        if (server == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "no chunk server is registered as %s", name);
+        }
+        if (isResponsive(server)) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "chunk server %s is connected; stop it before removing it", name);
+        }
+        scope.proposeEdit(Edit.newBuilder().setRemoveStorageId(server.getStorageId()), callback);
+    }
+
+    private void declareSilentServersDead(Consumer<MetadataResponse> callback) {
+        List<ChunkServerRecord> silentServers = scope.state().getChunkServers().getServers().stream()
+                .filter(server -> !server.getIsDead() && !isResponsive(server))
+                .toList();
+        if (silentServers.isEmpty()) {
+            callback.accept(Responses.SUCCESS);
+            return;
+        }
+        var collector = new ResponseCollector(silentServers.size(), callback);
+        for (ChunkServerRecord server : silentServers) {
+            scope.proposeEdit(Edit.newBuilder().setDeclareDeadStorageId(server.getStorageId()), collector::addResponse);
+        }
+    }
+
+    private void acceptMetadataLoss(Consumer<MetadataResponse> callback) throws LeaseFsException {
+        if (lossGuard.findRefusal() == null) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "no chunk server has seen a later log position than this leader");
+        }
+        int generation = lossGuard.getNextGeneration();
+        if (generation <= 0 || generation > IdAllocator.MAX_GENERATION) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "the generation cannot exceed %d", IdAllocator.MAX_GENERATION);
+        }
+        scope.proposeEdit(Edit.newBuilder().setRaiseGeneration(generation), callback);
+    }
+
+    private boolean isResponsive(ChunkServerRecord server) {
+        return scope.directory().findResponsiveStream(server.getStorageId()) != null;
+    }
+
+    /** Calls back after the last of several edits, with a failure if any of them failed. */
+    private static final class ResponseCollector {
+        private final Consumer<MetadataResponse> callback;
+        private int remainingCount;
+        private MetadataResponse result = Responses.SUCCESS;
+
+        ResponseCollector(int editCount, Consumer<MetadataResponse> callback) {
+            this.remainingCount = editCount;
+            this.callback = callback;
+        }
+
+        void addResponse(MetadataResponse response) {
+            if (response.hasFailure()) {
+                result = response;
+            }
+            if (--remainingCount == 0) {
+                callback.accept(result);
+            }
+        }
+    }
+}

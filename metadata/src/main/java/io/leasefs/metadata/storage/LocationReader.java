@@ -1,0 +1,76 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.ChunkReplicas;
+import io.leasefs.metadata.report.ReplicaIndex;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.FileHealth;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers clients' questions about replicas from whatever has been reported, complete or not. */
+final class LocationReader {
+    private final ReplicaIndex replicas;
+
+    LocationReader(ReplicaIndex replicas) {
+        this.replicas = replicas;
+    }
+
+    List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
+        ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
+        List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
+        for (TrackedReplica replica : chunk.trackedReplicas()) {
+            if ((replica.getState() == ReplicaState.UNSEALED || replica.getState() == ReplicaState.SEALED)
+                    && replica.getVersion() == file.extents().getVersion(chunkIndex)) {
+                holders.add(replica.stream());
+            }
+        }
+        List<ServerEndpoint> locations = new ArrayList<>(holders.size());
+        int responsiveCount = 0;
+        for (ReportStream holder : holders) {
+            int index = holder.getServer().isResponsive() ? responsiveCount++ : locations.size();
+            locations.add(index, holder.getServer().getReadEndpoint());
+        }
+        return locations;
+    }
+
+    FileHealth computeHealth(FileInode file) {
+        FileHealth.Builder health = FileHealth.newBuilder();
+        for (int chunkIndex = 0; chunkIndex < file.extents().getCount(); chunkIndex++) {
+            if (!file.extents().isEmpty(chunkIndex)) {
+                addChunk(
+                        health,
+                        replicas.getReplicas(new ChunkId(file.id(), chunkIndex)).sealedHolders());
+            }
+        }
+        for (AddChunk chunk : file.getOpenChunks()) {
+            addChunk(
+                    health,
+                    replicas.getReplicas(new ChunkId(file.id(), chunk.getChunkIndex())).trackedReplicas().stream()
+                            .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
+                            .map(TrackedReplica::stream)
+                            .filter(stream -> chunk.getMemberStorageIdsList().contains(stream.getStorageId()))
+                            .toList());
+        }
+        return health.build();
+    }
+
+    private static void addChunk(FileHealth.Builder health, List<ReportStream> holders) {
+        int replicaCount = 0;
+        for (ReportStream holder : holders) {
+            replicaCount += holder.isResponsive() && holder.getServer().isMember() ? 1 : 0;
+        }
+        health.setChunkCount(health.getChunkCount() + 1);
+        if (replicaCount == 0) {
+            health.setMissingChunkCount(health.getMissingChunkCount() + 1);
+        } else if (replicaCount < Protocols.REPLICA_COUNT) {
+            health.setUnderReplicatedChunkCount(health.getUnderReplicatedChunkCount() + 1);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.report.Alerts;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a leader once a chunk server has seen a later log position or term than its own. Either the leader is deposed,
+ * or, if a quorum still confirms it, the log has lost committed entries and would issue their ids again.
+ */
+final class MetadataLossGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataLossGuard.class);
+    private static final String REMEDY = "Restore the metadata servers' newest data, or run `leasefs admin"
+            + " accept-metadata-loss` to serve from this log. Replicas that it does not know are kept.";
+
+    private final LeaderContext context;
+    private @Nullable Failure refusal;
+    private String cause = "";
+    private int highestGeneration;
+    private boolean isLossConfirmed;
+
+    MetadataLossGuard(LeaderContext context, int generation) {
+        this.context = context;
+        highestGeneration = generation;
+    }
+
+    @Nullable
+    Failure findRefusal() {
+        return refusal;
+    }
+
+    /** Returns a generation above this leader's and above all that chunk servers have shown. */
+    int getNextGeneration() {
+        return highestGeneration + 1;
+    }
+
+    /** Stops the leader for the rest of its term and generation, even if its log later grows past that position. */
+    void recordEvidence(int generation, String description) {
+        highestGeneration = Math.max(highestGeneration, generation);
+        if (refusal == null) {
+            LOG.warn("Not serving: {}", description);
+            cause = description;
+            refusal = LeaseFsException.createFailure(ErrorCode.NOT_LEADER, "%s", description);
+        }
+    }
+
+    /** Tells a loss from a deposed leader by a read barrier that starts after the evidence. */
+    void confirmLoss() {
+        if (isLossConfirmed) {
+            return;
+        }
+        context.awaitReadBarrier(isLeader -> {
+            if (isLeader && !isLossConfirmed) {
+                isLossConfirmed = true;
+                LOG.error("The metadata log has lost entries: {}. {}", cause, REMEDY);
+                refusal = LeaseFsException.createFailure(
+                        ErrorCode.UNAVAILABLE, "the metadata log has lost entries: %s. %s", cause, REMEDY);
+            }
+        });
+    }
+
+    void describeLoss(ClusterStatus.Builder status) {
+        if (isLossConfirmed) {
+            status.addAlerts(
+                    Alerts.createAlert("metadata_loss", "The leader does not serve, because " + cause + ".", REMEDY));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Pipeline;
+import java.util.random.RandomGenerator;
+
+/** Allocates pipelines among the responsive members. It needs their heartbeats only, not their reports. */
+final class PipelineAllocator {
+    private static final int MAX_SUSPECT_COUNT = 4096;
+
+    private final ServerDirectory directory;
+    private final long chunkSizeBytes;
+
+    PipelineAllocator(ServerDirectory directory, long chunkSizeBytes) {
+        this.directory = directory;
+        this.chunkSizeBytes = chunkSizeBytes;
+    }
+
+    Pipeline allocatePipeline(AllocatePipeline request, RandomGenerator random) throws LeaseFsException {
+        if (request.getOpenPipelinesCount() > Protocols.MAX_OPEN_CHUNKS
+                || request.getSuspectStorageIdsCount() > MAX_SUSPECT_COUNT) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "an allocation names at most %d open_pipelines and %d suspect_storage_ids",
+                    Protocols.MAX_OPEN_CHUNKS,
+                    MAX_SUSPECT_COUNT);
+        }
+        ReplicaPlacer<ServerState> placer = directory.getPlacer();
+        if (!placer.canPlacePipeline()) {
+            throw createShortageError();
+        }
+        Pipeline.Builder pipeline = Pipeline.newBuilder();
+        for (ServerState member : placer.placePipeline(request, this::findFailureDomain, random)) {
+            member.recordAssignment();
+            pipeline.addMembers(member.getHello().getEndpoint());
+        }
+        return pipeline.build();
+    }
+
+    private String findFailureDomain(long storageId) {
+        ServerState server = directory.findServer(storageId);
+        return server == null ? "" : server.getFailureDomain();
+    }
+
+    private LeaseFsException createShortageError() {
+        long usableCount = directory.getServers().stream()
+                .filter(server -> server.isResponsive() && server.isMember())
+                .limit(Protocols.REPLICA_COUNT)
+                .count();
+        if (usableCount < Protocols.REPLICA_COUNT) {
+            return LeaseFsException.create(
+                    ErrorCode.NOT_ENOUGH_SERVERS,
+                    "%d chunk servers are usable, and a chunk needs %d",
+                    usableCount,
+                    Protocols.REPLICA_COUNT);
+        }
+        return LeaseFsException.create(
+                ErrorCode.NO_SPACE,
+                "fewer than %d chunk servers have space for a chunk of %d bytes",
+                Protocols.REPLICA_COUNT,
+                chunkSizeBytes);
+    }
+}

@@ -1,0 +1,245 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.recovery.RecoveryManager;
+import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.repair.RepairManager;
+import io.leasefs.metadata.report.CommandSender;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.LogPositions;
+import io.leasefs.metadata.report.ReplicaIndex;
+import io.leasefs.metadata.report.ReportListener;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.report.ServerMonitor;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.CopyResult;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FenceResults;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportBadReplica;
+import io.leasefs.protocol.wire.VerifyReplica;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Routes log and report events to the storage duties of one term and generation. */
+final class StorageLeader implements ReportListener {
+    private static final long POSITION_INTERVAL_NANOS = 1_000_000_000;
+
+    private final LeaderContext context;
+    private final LocationSweeper sweeper;
+    private final LeaderScope scope;
+    private final ServerMonitor monitor;
+    private final CopyScheduler copies;
+    private final RepairManager repair;
+    private final RecoveryManager recoveries;
+    private final MetadataLossGuard lossGuard;
+    private final AdminCommands adminCommands;
+    private long announcedIndex;
+    private long nextAnnouncementNanos;
+
+    StorageLeader(
+            LeaderContext context,
+            EventLoop loop,
+            MetadataSettings settings,
+            MetadataState state,
+            ServerDirectory directory,
+            ReplicaIndex replicas,
+            LocationSweeper sweeper) {
+        this.context = context;
+        this.sweeper = sweeper;
+        LeaderTerm term = LeaderTerm.newBuilder()
+                .setGeneration(state.getIdAllocator().getGeneration())
+                .setTerm(context.getTerm())
+                .build();
+        scope = new LeaderScope(
+                term,
+                loop,
+                state,
+                directory,
+                replicas,
+                new CommandSender(loop, state, term),
+                context::getLeaseClockNanos,
+                context::proposeEdit);
+        monitor = new ServerMonitor(scope, settings);
+        copies = new CopyScheduler(scope);
+        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
+        recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
+        lossGuard = new MetadataLossGuard(context, term.getGeneration());
+        adminCommands = new AdminCommands(scope, recoveries, lossGuard);
+        announcedIndex = state.getAppliedIndex();
+    }
+
+    LeaderContext getContext() {
+        return context;
+    }
+
+    int getGeneration() {
+        return scope.term().getGeneration();
+    }
+
+    @Nullable
+    Failure findServiceRefusal() {
+        return lossGuard.findRefusal();
+    }
+
+    /** Ends all commands and edits of this term. Idempotent. */
+    void stopDuties() {
+        scope.commands().close();
+        sweeper.setListener(null);
+        repair.close();
+        recoveries.close();
+    }
+
+    void runPeriodicDuties() {
+        if (lossGuard.findRefusal() != null) {
+            lossGuard.confirmLoss();
+            return;
+        }
+        boolean wasViewComplete = monitor.isViewComplete();
+        monitor.checkServers();
+        if (monitor.isViewComplete() && !wasViewComplete) {
+            sweeper.setListener(repair);
+            sweeper.startPendingSweep();
+        }
+        announcePosition();
+        copies.expireCopies();
+        recoveries.runPeriodicWork();
+        repair.runPeriodicWork();
+    }
+
+    void onFileChanged(FileInode before, @Nullable FileInode after) {
+        recoveries.onFileChanged(before.id(), after);
+        if (after == null) {
+            repair.onDeletedFileFound(before.id());
+            return;
+        }
+        // A recovery can cut sealed chunks off.
+        for (int index = after.extents().getCount(); index < before.extents().getCount(); index++) {
+            repair.onChunkChanged(new ChunkId(before.id(), index));
+        }
+    }
+
+    void onChunkChanged(ChunkId chunkId) {
+        repair.onChunkChanged(chunkId);
+    }
+
+    void onServerChanged(long storageId) {
+        monitor.resetTimeout(storageId);
+        sweeper.requestSweep();
+    }
+
+    void revisitChunk(ChunkId chunkId) {
+        repair.reconcileChunk(chunkId);
+    }
+
+    void verifyReplica(ReportBadReplica request) {
+        ReportStream stream = scope.directory().findResponsiveStream(request.getStorageId());
+        if (stream != null && request.getChunkIndex() >= 0) {
+            VerifyReplica.Builder verification =
+                    VerifyReplica.newBuilder().setFileId(request.getFileId()).setChunkIndex(request.getChunkIndex());
+            scope.commands().addCommand(stream, command -> command.addVerifications(verification));
+        }
+    }
+
+    void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
+        adminCommands.runCommand(request, callback);
+    }
+
+    void describeStorage(ClusterStatus.Builder status) {
+        lossGuard.describeLoss(status);
+        monitor.describeServers(status);
+        recoveries.describeRecoveries(status);
+        repair.describeRepair(status);
+        status.getStorageBuilder().setIssuedCopyCount(copies.getIssuedCount());
+    }
+
+    @Override
+    public void onStreamOpened(ReportStream stream) {
+        scope.commands().sendPosition(stream);
+    }
+
+    @Override
+    public void onReportComplete() {
+        sweeper.requestSweep();
+    }
+
+    @Override
+    public void onPositionAhead(ReportStream stream, LogPosition position) {
+        lossGuard.recordEvidence(
+                position.getGeneration(),
+                "chunk server %s has seen log index %d of generation %d, and this leader is at index %d of generation %d"
+                        .formatted(
+                                stream.getServer().getHello().getName(),
+                                position.getIndex(),
+                                position.getGeneration(),
+                                scope.state().getAppliedIndex(),
+                                getGeneration()));
+        stopDuties();
+    }
+
+    @Override
+    public void onTermRejected(ReportStream stream, LeaderTerm acceptedTerm) {
+        if (LogPositions.TERM_ORDER.compare(acceptedTerm, scope.term()) > 0) {
+            lossGuard.recordEvidence(
+                    acceptedTerm.getGeneration(),
+                    "chunk server %s has accepted term %d of generation %d, and this leader has term %d of generation %d"
+                            .formatted(
+                                    stream.getServer().getHello().getName(),
+                                    acceptedTerm.getTerm(),
+                                    acceptedTerm.getGeneration(),
+                                    scope.term().getTerm(),
+                                    getGeneration()));
+            stopDuties();
+        }
+    }
+
+    @Override
+    public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
+        repair.onReplicaReported(stream, chunkId, state);
+    }
+
+    @Override
+    public void onLeaseActive(LeaseId lease) {
+        context.renewLease(lease.getFileId(), lease.getEpoch());
+    }
+
+    @Override
+    public void onFenceResults(ReportStream stream, FenceResults results) {
+        recoveries.onFenceResults(stream, results);
+    }
+
+    @Override
+    public void onCopyResult(CopyResult result) {
+        copies.handleResult(result);
+    }
+
+    /**
+     * Tells the chunk servers how far the log has grown, so that they notice a later leader that lacks those entries,
+     * and repeats the term for those that have not accepted it.
+     */
+    private void announcePosition() {
+        if (scope.getNanos() < nextAnnouncementNanos) {
+            return;
+        }
+        nextAnnouncementNanos = scope.getNanos() + POSITION_INTERVAL_NANOS;
+        boolean hasLogGrown = scope.state().getAppliedIndex() != announcedIndex;
+        announcedIndex = scope.state().getAppliedIndex();
+        for (ServerState server : scope.directory().getServers()) {
+            if (server.isResponsive() && (hasLogGrown || !server.getStream().hasAcceptedTerm(scope.term()))) {
+                scope.commands().sendPosition(server.getStream());
+            }
+        }
+    }
+}

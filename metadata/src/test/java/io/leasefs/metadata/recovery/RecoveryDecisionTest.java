@@ -1,0 +1,136 @@
+package io.leasefs.metadata.recovery;
+
+import static io.leasefs.metadata.recovery.RecoveryDecision.decideRecovery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
+import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
+import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
+import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryDecisionTest {
+    private static final FenceResult ABSENT = FenceResult.getDefaultInstance();
+
+    @Test
+    void takesShortestContinuousReplicaAndCutsAtItsFlushPoint() {
+        var chunk = createEvidence(
+                0, true, createContinuous(0, 300, 300), createContinuous(0, 250, 200), createRestarted(0, 100, 100));
+
+        assertThat(decideRecovery(0, 0, List.of(chunk), false))
+                .isEqualTo(new CloseFile(200, List.of(createSeal(0, 0, 200))));
+    }
+
+    @Test
+    void decidesFromOneContinuousAnswer() {
+        var chunk = createEvidence(0, false, createContinuous(0, 100, 100));
+
+        assertThat(decideRecovery(0, 0, List.of(chunk), false))
+                .isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
+    }
+
+    @Test
+    void waitsForAllMembersWithoutContinuousAnswer() {
+        var chunk = createEvidence(4, false, createRestarted(0, 100, 100), createRestarted(0, 100, 100));
+
+        assertThat(decideRecovery(0, 0, List.of(chunk), false)).isEqualTo(new AwaitMembers(4));
+    }
+
+    @Test
+    void takesLongestRestartedReplicaOnceAllMembersAreAccountedFor() {
+        var chunk = createEvidence(0, true, createRestarted(0, 200, 100), ABSENT, createRestarted(0, 200, 200));
+
+        assertThat(decideRecovery(0, 0, List.of(chunk), false))
+                .isEqualTo(new CloseFile(200, List.of(createSeal(0, 0, 200))));
+    }
+
+    @Test
+    void doesNotTakeAbsentReplicasForAnEmptyChunk() {
+        assertThat(decideRecovery(0, 0, List.of(createEvidence(2, true, ABSENT, ABSENT)), false))
+                .isEqualTo(new ReplicasLost(2));
+    }
+
+    @Test
+    void trimsOverlapsAndLeavesReservedChunksEmpty() {
+        var chunks = List.of(
+                createEvidence(1, true, createContinuous(50, 180, 120)),
+                createEvidence(2, true, createContinuous(120, 260, 240)),
+                createEvidence(3, true, createContinuous(0, 0, 0)));
+
+        assertThat(decideRecovery(100, 90, chunks, false))
+                .isEqualTo(new CloseFile(240, List.of(createSeal(1, 100, 180), createSeal(2, 180, 240))));
+    }
+
+    @Test
+    void takesFlushPointFromEmptyPacketInLaterChunk() {
+        var chunks = List.of(
+                createEvidence(0, true, createContinuous(0, 100, 0)),
+                createEvidence(1, true, createContinuous(100, 100, 100)));
+
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
+    }
+
+    @Test
+    void cutsSealedBytesPastLastFlushPoint() {
+        var chunk = createEvidence(2, true, createContinuous(200, 230, 0));
+
+        assertThat(decideRecovery(200, 80, List.of(chunk), false)).isEqualTo(new CloseFile(80, List.of()));
+    }
+
+    @Test
+    void reportsGapUntilOperatorAcceptsLoss() {
+        var chunks = List.of(
+                createEvidence(0, true, createRestarted(0, 60, 60)),
+                createEvidence(1, true, createContinuous(100, 200, 200)));
+
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new BytesMissing(60, 200));
+        assertThat(decideRecovery(0, 0, chunks, true)).isEqualTo(new CloseFile(60, List.of(createSeal(0, 0, 60))));
+    }
+
+    @Test
+    void reportsLoggedFlushPointThatNoReplicaReaches() {
+        var chunk = createEvidence(0, true, createRestarted(0, 60, 60));
+
+        assertThat(decideRecovery(0, 100, List.of(chunk), false)).isEqualTo(new BytesMissing(60, 100));
+    }
+
+    @Test
+    void acceptedLossUsesIncompleteAnswers() {
+        var chunks = List.of(createEvidence(1, false, createRestarted(100, 160, 150)), createEvidence(2, false));
+
+        assertThat(decideRecovery(100, 100, chunks, true))
+                .isEqualTo(new CloseFile(150, List.of(createSeal(1, 100, 150))));
+    }
+
+    private static ChunkEvidence createEvidence(int chunkIndex, boolean isComplete, FenceResult... answers) {
+        return new ChunkEvidence(chunkIndex, List.of(answers), isComplete);
+    }
+
+    private static FenceResult createContinuous(long startOffset, long endOffset, long flushPoint) {
+        return createRestarted(startOffset, endOffset, flushPoint).toBuilder()
+                .setIsContinuous(true)
+                .build();
+    }
+
+    private static FenceResult createRestarted(long startOffset, long endOffset, long flushPoint) {
+        return FenceResult.newBuilder()
+                .setIsPresent(true)
+                .setDurable(Progress.newBuilder()
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset)
+                        .setFlushPoint(flushPoint))
+                .build();
+    }
+
+    private static ChunkSeal createSeal(int chunkIndex, long startOffset, long endOffset) {
+        return ChunkSeal.newBuilder()
+                .setChunkIndex(chunkIndex)
+                .setStartOffset(startOffset)
+                .setEndOffset(endOffset)
+                .build();
+    }
+}
