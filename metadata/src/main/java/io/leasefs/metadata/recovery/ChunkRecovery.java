@@ -83,6 +83,16 @@ final class ChunkRecovery {
         }
     }
 
+    /** Forgets a replica that its server has lost since it answered or copied it. */
+    void dropAnswer(ReportStream stream) {
+        finishedCopies.removeIf(copy -> copy.stream() == stream);
+        for (Member member : members) {
+            if (member.stream == stream && member.answer != null && member.answer.getIsPresent()) {
+                member.reset();
+            }
+        }
+    }
+
     /** Returns whether a responsive member was first fenced less than {@code timeoutNanos} ago and has not answered. */
     boolean expectsAnswer(long timeoutNanos) {
         return members.stream()

@@ -66,6 +66,13 @@ final class FileRecovery {
         }
     }
 
+    void dropAnswer(ReportStream stream, int chunkIndex) {
+        ChunkRecovery chunk = chunksByIndex.get(chunkIndex);
+        if (chunk != null) {
+            chunk.dropAnswer(stream);
+        }
+    }
+
     /**
      * Takes the next step that the answers allow.
      *
@@ -90,8 +97,7 @@ final class FileRecovery {
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
-            // Bytes past the last acknowledged flush are about to become visible, so one disk must not be their only
-            // copy.
+            // Bytes that were never committed may become visible, so one disk must not hold their only copy.
             if (!acceptsLoss && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
                 isReplicated = false;
                 if (copies != null) {

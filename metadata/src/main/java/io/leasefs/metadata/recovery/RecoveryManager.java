@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -81,6 +82,13 @@ public final class RecoveryManager {
                 recovery.recordAnswer(stream, result);
                 markReady(result.getFileId());
             }
+        }
+    }
+
+    public void onReplicaRemoved(ReportStream stream, ChunkId chunkId) {
+        FileRecovery recovery = recoveries.get(chunkId.fileId());
+        if (recovery != null) {
+            recovery.dropAnswer(stream, chunkId.chunkIndex());
         }
     }
 

@@ -107,6 +107,13 @@ public final class ReplicaIndex {
                                 && addSealedReplica(chunkId, replica.getVersion(), replica.stream())));
     }
 
+    /** Returns whether {@code report} only repeats the stream's previous report of a tracked replica. */
+    boolean isRepeated(ReportStream stream, ReplicaReport report) {
+        return trackedReplicas
+                .getOrDefault(new ChunkId(report.getFileId(), report.getChunkIndex()), List.of())
+                .contains(new TrackedReplica(stream, report));
+    }
+
     /**
      * Replaces what is known about one chunk on the stream's server.
      *

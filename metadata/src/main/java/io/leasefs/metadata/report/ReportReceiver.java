@@ -232,6 +232,10 @@ public final class ReportReceiver {
 
     private void applyReports(ReportStream stream, List<ReplicaReport> reports) {
         for (ReplicaReport report : reports) {
+            // A command that fails is answered by the same report. Reacting to it would repeat the command at once.
+            if (replicas.isRepeated(stream, report)) {
+                continue;
+            }
             if (!replicas.applyReport(stream, report)) {
                 rejectStream(stream, "the limit of unsealed, stale and corrupt replicas is reached");
                 return;

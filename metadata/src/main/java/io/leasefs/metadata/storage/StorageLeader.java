@@ -208,6 +208,9 @@ final class StorageLeader implements ReportListener {
     @Override
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         repair.onReplicaReported(stream, chunkId, state);
+        if (state == ReplicaState.REMOVED) {
+            recoveries.onReplicaRemoved(stream, chunkId);
+        }
     }
 
     @Override

@@ -1,0 +1,162 @@
+package io.leasefs.metadata.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.Pipeline;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaPlacerTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 2500})
+    void spreadsPipelineOverThreeDomains(int serverCount) {
+        List<Server> servers = createServers(serverCount, index -> "rack-" + index % 3);
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
+                    .extracting(Server::getFailureDomain)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void findsSmallDomainsBesideLargeOne() {
+        List<Server> servers = createServers(2500, index -> index < 2 ? "small-" + index : "large");
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
+                    .extracting(Server::getFailureDomain)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void makesConsecutivePipelinesDisjoint(int domainCount) {
+        List<Server> servers = createServers(6, index -> "rack-" + index % domainCount);
+        List<Server> previous = placePipeline(servers, AllocatePipeline.newBuilder());
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            List<Server> next =
+                    placePipeline(servers, AllocatePipeline.newBuilder().addOpenPipelines(encodePipeline(previous)));
+            assertThat(next).doesNotContainAnyElementsOf(previous);
+            previous = next;
+        }
+    }
+
+    @Test
+    void leavesNoServerInAllPipelines() {
+        List<Server> servers = createServers(5, index -> "rack-" + index);
+        var request = AllocatePipeline.newBuilder()
+                .addOpenPipelines(encodePipeline(servers.subList(0, 3)))
+                .addOpenPipelines(encodePipeline(servers.subList(2, 5)));
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, request)).doesNotContain(servers.get(2));
+        }
+    }
+
+    @Test
+    void usesSuspectsOnlyIfOthersAreTooFew() {
+        List<Server> servers = createServers(4, index -> "rack-" + index / 2);
+        var request = AllocatePipeline.newBuilder().addSuspectStorageIds(1);
+
+        assertThat(placePipeline(servers, request)).doesNotContain(servers.getFirst());
+        assertThat(placePipeline(servers, request.addSuspectStorageIds(2)))
+                .doesNotHaveDuplicates()
+                .contains(servers.get(2), servers.get(3));
+    }
+
+    @Test
+    void assignsLessToFullServerAndEvensOutTheRest() {
+        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        servers.getFirst().availableFraction = 0.01;
+
+        for (int attempt = 0; attempt < 4000; attempt++) {
+            placePipeline(servers, AllocatePipeline.newBuilder()).forEach(server -> server.writeLoad++);
+        }
+
+        assertThat(servers.getFirst().writeLoad).isLessThan(5);
+        assertThat(servers.subList(1, 200)).allMatch(server -> Math.abs(server.writeLoad - 60) <= 10);
+    }
+
+    @Test
+    void copyPrefersNewDomainToFreeServerAndAvoidsSuspects() {
+        List<Server> servers = createServers(6, index -> "rack-" + index % 3);
+        var placer = new ReplicaPlacer<>(servers);
+        List<Server> holders = servers.subList(0, 2);
+
+        assertThat(placer.placeCopy(holders, _ -> true, servers.get(2)::equals, servers.get(5)::equals, random))
+                .isSameAs(servers.get(5));
+        assertThat(placer.placeCopy(holders, holders::contains, _ -> false, _ -> false, random))
+                .isNull();
+    }
+
+    @Test
+    void surplusLeavesCrowdedDomainFromFullestServer() {
+        List<Server> servers = createServers(4, index -> "rack-" + index % 3);
+        servers.get(1).availableFraction = 0.1;
+        servers.get(3).availableFraction = 0.5;
+
+        assertThat(ReplicaPlacer.selectSurplusHolder(servers)).isSameAs(servers.get(3));
+    }
+
+    private List<Server> placePipeline(List<Server> servers, AllocatePipeline.Builder request) {
+        return new ReplicaPlacer<>(servers)
+                .placePipeline(request.build(), storageId -> servers.get((int) storageId - 1).domain, random);
+    }
+
+    private static Pipeline encodePipeline(List<Server> members) {
+        Pipeline.Builder pipeline = Pipeline.newBuilder();
+        members.forEach(
+                member -> pipeline.addMembers(ServerEndpoint.newBuilder().setStorageId(member.storageId)));
+        return pipeline.build();
+    }
+
+    private static List<Server> createServers(int serverCount, IntFunction<String> domainFunction) {
+        return IntStream.range(0, serverCount)
+                .mapToObj(index -> new Server(index + 1, domainFunction.apply(index)))
+                .toList();
+    }
+
+    private static final class Server implements PlacementCandidate {
+        final long storageId;
+        final String domain;
+        long writeLoad;
+        double availableFraction = 1;
+
+        Server(long storageId, String domain) {
+            this.storageId = storageId;
+            this.domain = domain;
+        }
+
+        @Override
+        public long getStorageId() {
+            return storageId;
+        }
+
+        @Override
+        public String getFailureDomain() {
+            return domain;
+        }
+
+        @Override
+        public long getWriteLoad() {
+            return writeLoad;
+        }
+
+        @Override
+        public double getAvailableFraction() {
+            return availableFraction;
+        }
+    }
+}
