@@ -9,6 +9,9 @@ import io.netty.buffer.Unpooled;
  * silent, and the protocol above detects that. No method calls the listener before it returns.
  */
 public interface Connection<M> {
+    /** Returns the loop on which the listener runs. */
+    EventLoop getLoop();
+
     /**
      * Queues a message, also while the connection is still being established, and takes ownership of one
      * reference to {@code payload}. After a close the message is dropped.

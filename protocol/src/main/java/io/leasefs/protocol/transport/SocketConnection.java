@@ -6,6 +6,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Function;
@@ -47,6 +48,11 @@ abstract class SocketConnection<S extends Message, R extends Message> implements
 
     /** Releases the socket or call. Runs once. */
     abstract void closeTransport();
+
+    @Override
+    public final EventLoop getLoop() {
+        return loop;
+    }
 
     @Override
     public final void send(S message, ByteBuf payload) {

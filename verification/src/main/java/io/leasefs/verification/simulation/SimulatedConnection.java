@@ -7,6 +7,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -55,6 +56,7 @@ final class SimulatedConnection implements Connection<Message> {
     private @Nullable SimulatedProcess process;
     private @Nullable ConnectionListener<Message> listener;
 
+    private @Nullable EventLoop loop;
     private long outboundByteCount;
     private boolean isWritable = true;
     private boolean isReadEnabled = true;
@@ -80,8 +82,10 @@ final class SimulatedConnection implements Connection<Message> {
             SimulatedProcess process,
             Protocol<?, ?> protocol,
             SimulatedHost peerHost,
+            EventLoop loop,
             ConnectionListener<Message> listener) {
         var connection = new SimulatedConnection(network, protocol, process.getHost(), peerHost, null);
+        connection.loop = loop;
         if (process.isAlive()) {
             connection.process = process;
             connection.listener = listener;
@@ -89,6 +93,11 @@ final class SimulatedConnection implements Connection<Message> {
             connection.queueFrame(new Frame(FrameType.CONNECT, null, NO_BYTES));
         }
         return connection;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return requireNonNull(loop);
     }
 
     @Override
@@ -258,8 +267,7 @@ final class SimulatedConnection implements Connection<Message> {
         }
         process = receiver;
         receiver.getConnections().add(this);
-        // The supplier may rotate through loops, which the acceptor can observe.
-        requireNonNull(acceptor.loopSupplier().get());
+        loop = requireNonNull(acceptor.loopSupplier().get());
         ConnectionListener<Message> newListener = acceptor.listenerFactory().apply(this);
         listener = process == null ? null : newListener;
     }

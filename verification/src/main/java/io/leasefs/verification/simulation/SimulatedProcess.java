@@ -75,7 +75,7 @@ public final class SimulatedProcess implements Network {
     public <Q extends Message, R extends Message> Connection<Q> connect(
             Protocol<Q, R> protocol, String address, EventLoop loop, ConnectionListener<R> listener) {
         return castUnchecked(SimulatedConnection.openConnection(
-                network, this, protocol, network.getHostByAddress(address), castUnchecked(listener)));
+                network, this, protocol, network.getHostByAddress(address), loop, castUnchecked(listener)));
     }
 
     @Override

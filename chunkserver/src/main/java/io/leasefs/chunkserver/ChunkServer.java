@@ -1,0 +1,131 @@
+package io.leasefs.chunkserver;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.pipeline.PipelineService;
+import io.leasefs.chunkserver.read.ReadService;
+import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.chunkserver.report.CommandProcessor;
+import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.file.FileReplicaStore;
+import io.leasefs.chunkserver.transfer.ReplicaCopier;
+import io.leasefs.chunkserver.transfer.Scrubber;
+import io.leasefs.chunkserver.volume.StorageFormatter;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.ServerHello;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A chunk server as a deterministic function of its loops, network and disks. Pipelines, reports and commands share one
+ * loop, so a fence and a packet never race. Reads run on the read loops. The server ends when its loops do.
+ */
+public final class ChunkServer {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
+
+    /** Across all disks. Sockets and reads need the rest of a limit of 20,000 descriptors. */
+    private static final int MAX_OPEN_REPLICA_FILES = 8192;
+
+    private final EventLoop loop;
+    private final List<EventLoop> readLoops;
+    private final Network network;
+    private final ByteBufAllocator allocator;
+    private final ChunkServerConfig config;
+    private final ChunkServerSettings settings;
+    private final VolumeSet volumes;
+
+    /** @param readLoops not empty; may include {@code loop} */
+    public ChunkServer(
+            EventLoop loop,
+            List<EventLoop> readLoops,
+            Network network,
+            ByteBufAllocator allocator,
+            List<AttachedDisk> disks,
+            ChunkServerConfig config,
+            ChunkServerSettings settings) {
+        this.loop = loop;
+        this.readLoops = List.copyOf(readLoops);
+        this.network = network;
+        this.allocator = allocator;
+        this.config = config;
+        this.settings = settings;
+        this.volumes = new VolumeSet(
+                loop,
+                disks,
+                disk -> new FileReplicaStore(loop, allocator, disk, MAX_OPEN_REPLICA_FILES / disks.size()));
+    }
+
+    /**
+     * Formats the blank disks, and has no effect on the others. Blank disks join the storage id of formatted ones; if
+     * all are blank, the server gets a new storage id. Blocks.
+     *
+     * @throws IOException if a disk belongs to another cluster or server, or no disk is usable
+     */
+    public static void formatStorage(String clusterId, List<Disk> disks, RandomGenerator random) throws IOException {
+        StorageFormatter.formatDisks(clusterId, disks, random);
+    }
+
+    /**
+     * Loads the disks, listens, and connects to the metadata servers. Must be called on the loop.
+     *
+     * @return a future that fails if no disk is usable, or a disk belongs to another cluster or server
+     */
+    public CompletableFuture<Void> start() {
+        return startServices().thenAccept(reportService -> reportService.start(config.metadataAddresses()));
+    }
+
+    /** Valid once {@link #start} has completed. */
+    public long getStorageId() {
+        return volumes.getState().storageId();
+    }
+
+    /** Does all of {@link #start} but start the reports, which invite traffic and so must wait for a bound port. */
+    CompletableFuture<ReportService> startServices() {
+        return volumes.loadVolumes(config.clusterId()).thenApply(this::createServices);
+    }
+
+    private ReportService createServices(List<StoredReplica> inventory) {
+        ServerEndpoint endpoint = ServerEndpoint.newBuilder()
+                .setStorageId(getStorageId())
+                .setAddress(config.address())
+                .setBootId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
+                .build();
+        var table = new ReplicaTable();
+        var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
+
+        var pipelineService =
+                new PipelineService(loop, network, endpoint, table, replicaManager, settings.writeBufferBytes());
+        network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
+        new ReadService(loop, volumes, table, replicaManager).listen(network, readLoops);
+
+        var copier =
+                new ReplicaCopier(loop, network, allocator, volumes, replicaManager, settings.copyBytesPerSecond());
+        var scrubber = new Scrubber(
+                loop, volumes, table, replicaManager, settings.scrubPeriod(), settings.scrubBytesPerSecond());
+        scrubber.start();
+
+        LOG.info(
+                "Chunk server {} loaded {} replicas under storage id {}",
+                config.name(),
+                table.getReplicaCount(),
+                Long.toHexString(getStorageId()));
+        ServerHello identity = ServerHello.newBuilder()
+                .setEndpoint(endpoint)
+                .setName(config.name())
+                .setFailureDomain(config.failureDomain())
+                .build();
+        var commandProcessor = new CommandProcessor(loop, volumes, replicaManager, copier, scrubber);
+        return new ReportService(loop, network, identity, volumes, table, pipelineService, commandProcessor);
+    }
+}

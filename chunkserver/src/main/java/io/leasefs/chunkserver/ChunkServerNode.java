@@ -1,0 +1,178 @@
+package io.leasefs.chunkserver;
+
+import com.google.common.io.Closer;
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.DirectoryLock;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.LocalDisk;
+import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link ChunkServer} on real disks, threads and sockets. An uncaught exception halts the process. */
+public final class ChunkServerNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkServerNode.class);
+
+    /** Per disk. Concurrent syncs share the file system's journal commits. */
+    private static final int WRITE_THREAD_COUNT = 32;
+
+    private static final int READ_THREAD_COUNT = 8;
+    private static final int BACKGROUND_THREAD_COUNT = 4;
+    private static final int MAX_READ_LOOP_COUNT = 4;
+
+    private final Closer resources = Closer.create();
+    private volatile boolean isClosing;
+    private long storageId;
+
+    private ChunkServerNode() {}
+
+    /** Creates missing data directories, and then does what {@link ChunkServer#formatStorage} does. */
+    public static void formatStorage(ChunkServerConfig config) throws IOException {
+        for (Path directory : config.dataDirectories()) {
+            try {
+                createDirectoryDurably(directory.toAbsolutePath());
+            } catch (IOException e) {
+                LOG.error("Cannot create data directory {}: {}", directory, e.toString());
+            }
+        }
+        try (Closer locks = Closer.create()) {
+            ChunkServer.formatStorage(config.clusterId(), lockDisks(config, locks), new SecureRandom());
+        }
+    }
+
+    /**
+     * Starts a server, and returns once it listens. It runs without a data directory that is missing or unusable.
+     *
+     * @throws IOException if no directory is formatted, one is in use or belongs to another cluster or server, or the
+     *     address cannot be bound
+     */
+    public static ChunkServerNode start(ChunkServerConfig config) throws IOException {
+        var node = new ChunkServerNode();
+        try {
+            node.startServer(config);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    public long getStorageId() {
+        return storageId;
+    }
+
+    /** Stops the server. It has nothing to flush, because it acknowledges only what is durable. */
+    @Override
+    public void close() {
+        isClosing = true;
+        try {
+            resources.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot release a data directory: {}", e.toString());
+        }
+    }
+
+    /** Resources close in the reverse order of their registration. */
+    private void startServer(ChunkServerConfig config) throws IOException {
+        List<AttachedDisk> disks = new ArrayList<>();
+        for (Disk disk : lockDisks(config, resources)) {
+            String prefix = "disk" + disks.size();
+            disks.add(new AttachedDisk(
+                    disk,
+                    createExecutor(prefix + "-write-", WRITE_THREAD_COUNT),
+                    createExecutor(prefix + "-read-", READ_THREAD_COUNT),
+                    createExecutor(prefix + "-background-", BACKGROUND_THREAD_COUNT)));
+        }
+        EventLoop loop = createLoops("chunk-server", 1).getFirst();
+        int readLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_READ_LOOP_COUNT);
+        List<EventLoop> readLoops = createLoops("chunk-read", readLoopCount);
+        var network = new SocketNetwork(config.clusterId());
+        resources.register(network::close);
+
+        var server = new ChunkServer(
+                loop, readLoops, network, PooledByteBufAllocator.DEFAULT, disks, config, ChunkServerSettings.DEFAULT);
+        ReportService reportService;
+        try {
+            reportService = CompletableFuture.supplyAsync(server::startServices, loop)
+                    .thenCompose(services -> services)
+                    .join();
+        } catch (CompletionException e) {
+            throw DiskTasks.unwrapIoException(e);
+        }
+        storageId = server.getStorageId();
+        network.bindDataPlane(config.address());
+        loop.execute(() -> reportService.start(config.metadataAddresses()));
+    }
+
+    /** A directory that cannot be locked for another reason than its use is kept: it fails when it is loaded. */
+    private static List<Disk> lockDisks(ChunkServerConfig config, Closer locks) throws IOException {
+        List<Disk> disks = new ArrayList<>();
+        for (Path directory : config.dataDirectories()) {
+            try {
+                locks.register(new DirectoryLock(directory));
+            } catch (DirectoryLock.HeldException e) {
+                throw e;
+            } catch (IOException e) {
+                LOG.warn("Cannot lock data directory {}: {}", directory, e.toString());
+            }
+            disks.add(new LocalDisk(directory));
+        }
+        return disks;
+    }
+
+    private static void createDirectoryDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectoryDurably(parent);
+            Files.createDirectories(directory);
+            new LocalDisk(parent).syncDirectory("");
+        }
+    }
+
+    private List<EventLoop> createLoops(String name, int threadCount) {
+        var pool = new EventLoopPool(name, threadCount, this::haltProcess);
+        resources.register(pool::close);
+        return pool.getLoops();
+    }
+
+    /** The queue needs no bound: a replica, a connection and a command each have a bounded number of tasks. */
+    private Executor createExecutor(String namePrefix, int threadCount) {
+        ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform()
+                        .name(namePrefix, 0)
+                        .daemon()
+                        .uncaughtExceptionHandler(this::haltProcess)
+                        .factory());
+        resources.register(executor::close);
+        return executor;
+    }
+
+    private void haltProcess(Thread thread, Throwable error) {
+        if (isClosing && error instanceof RejectedExecutionException) {
+            return;
+        }
+        try {
+            LOG.error("Halting after an uncaught exception on thread {}", thread.getName(), error);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.leasefs.chunkserver.disk;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects blocking disk tasks to an event loop. An {@link IOException} is an expected result. Any other exception
+ * is a bug, and must reach the top of a thread, where it stops the node, instead of staying in a future.
+ */
+public final class DiskTasks {
+    private DiskTasks() {}
+
+    /** A blocking operation with a result. */
+    public interface Task<T> {
+        T call() throws IOException;
+    }
+
+    /** A blocking operation without a result. */
+    public interface Action {
+        void run() throws IOException;
+    }
+
+    /** Runs {@code task} on {@code executor}, and completes the returned future on {@code loop}. */
+    public static <T> CompletableFuture<T> submitTask(Executor executor, EventLoop loop, Task<T> task) {
+        var result = new CompletableFuture<T>();
+        executor.execute(() -> {
+            try {
+                T value = task.call();
+                loop.execute(() -> result.complete(value));
+            } catch (IOException e) {
+                loop.execute(() -> result.completeExceptionally(e));
+            }
+        });
+        return result;
+    }
+
+    /** Runs {@code action} on {@code executor}, and completes the returned future on {@code loop}. */
+    public static CompletableFuture<Void> submitAction(Executor executor, EventLoop loop, Action action) {
+        return submitTask(executor, loop, () -> {
+                    action.run();
+                    return true;
+                })
+                .thenAccept(_ -> {});
+    }
+
+    /** Returns the {@link IOException} with which a future failed, and throws if the cause is anything else. */
+    public static IOException unwrapIoException(Throwable error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        if (cause instanceof IOException ioException) {
+            return ioException;
+        }
+        throw new IllegalStateException("unexpected exception in an asynchronous operation", error);
+    }
+
+    /** Ends a chain of futures with one of two callbacks. An unchecked exception is rethrown on {@code loop}. */
+    public static <T extends @Nullable Object> void handleResult(
+            EventLoop loop, CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+        future.whenComplete((value, error) -> {
+            try {
+                if (error == null) {
+                    onSuccess.accept(value);
+                } else {
+                    onFailure.accept(unwrapIoException(error));
+                }
+            } catch (RuntimeException | Error e) {
+                loop.execute(() -> {
+                    throw e;
+                });
+            }
+        });
+    }
+
+    /** Ends a chain of futures that handles its own {@link IOException}s. */
+    public static void handleCompletion(EventLoop loop, CompletableFuture<?> future, Runnable onCompletion) {
+        handleResult(loop, future, _ -> onCompletion.run(), error -> {
+            throw new IllegalStateException("unhandled I/O error", error);
+        });
+    }
+}

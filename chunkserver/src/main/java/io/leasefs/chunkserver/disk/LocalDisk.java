@@ -1,0 +1,157 @@
+package io.leasefs.chunkserver.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A data directory in the local file system. */
+public final class LocalDisk implements Disk {
+    private final Path rootDirectory;
+
+    public LocalDisk(Path rootDirectory) {
+        this.rootDirectory = rootDirectory;
+    }
+
+    @Override
+    public String getName() {
+        return rootDirectory.toString();
+    }
+
+    @Override
+    public DiskFile createFile(String path) throws IOException {
+        try {
+            return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE, CREATE, TRUNCATE_EXISTING));
+        } catch (IOException e) {
+            throw translateException(e);
+        }
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE));
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        try {
+            Files.move(
+                    rootDirectory.resolve(sourcePath),
+                    rootDirectory.resolve(targetPath),
+                    StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw translateException(e);
+        }
+    }
+
+    @Override
+    public void deleteFile(String path) throws IOException {
+        Files.deleteIfExists(rootDirectory.resolve(path));
+    }
+
+    @Override
+    public void createDirectory(String path) throws IOException {
+        try {
+            if (!Files.isDirectory(rootDirectory.resolve(path))) {
+                Files.createDirectory(rootDirectory.resolve(path));
+            }
+        } catch (IOException e) {
+            throw translateException(e);
+        }
+    }
+
+    @Override
+    public List<String> listDirectory(String path) throws IOException {
+        try (Stream<Path> entries = Files.list(rootDirectory.resolve(path))) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot list " + rootDirectory.resolve(path), e);
+        }
+    }
+
+    @Override
+    public void syncDirectory(String path) throws IOException {
+        try (FileChannel directory = FileChannel.open(rootDirectory.resolve(path), READ)) {
+            directory.force(true);
+        }
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        return rootDirectory.toFile().getTotalSpace();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return rootDirectory.toFile().getUsableSpace();
+    }
+
+    /** The JDK exposes ENOSPC and EDQUOT only through the text of strerror. */
+    private static IOException translateException(IOException exception) {
+        String message = String.valueOf(exception.getMessage());
+        boolean isFull = message.contains("No space left on device") || message.contains("Disk quota exceeded");
+        return isFull ? new DiskFullException(message) : exception;
+    }
+
+    private record LocalFile(FileChannel channel) implements DiskFile {
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void readBytes(ByteBuffer target, long position) throws IOException {
+            long basePosition = position - target.position();
+            int readBytes = 0;
+            while (target.hasRemaining() && readBytes >= 0) {
+                readBytes = channel.read(target, basePosition + target.position());
+            }
+        }
+
+        @Override
+        public void writeBytes(long position, ByteBuffer... sources) throws IOException {
+            try {
+                if (sources.length == 1) {
+                    long basePosition = position - sources[0].position();
+                    while (sources[0].hasRemaining()) {
+                        channel.write(sources[0], basePosition + sources[0].position());
+                    }
+                    return;
+                }
+                channel.position(position);
+                for (int index = 0; index < sources.length; index++) {
+                    while (sources[index].hasRemaining()) {
+                        channel.write(sources, index, sources.length - index);
+                    }
+                }
+            } catch (IOException e) {
+                throw translateException(e);
+            }
+        }
+
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            channel.truncate(sizeBytes);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.leasefs.chunkserver.pipeline;
+
+import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.protocol.pipeline.PipelinePool;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The accepting side of {@code Protocols.PIPELINE}, and the state that its connections share on the server's loop. */
+public final class PipelineService {
+    final EventLoop loop;
+    final ServerEndpoint localEndpoint;
+    final ReplicaTable table;
+    final ReplicaManager replicaManager;
+    final PipelinePool downstreamPool;
+    final WatchRegistry watches;
+    final WriteBufferLimiter bufferLimiter;
+
+    int writeStreamCount;
+
+    /** Rises with each {@link #drainActiveLeases}, so that a stream records its lease once per period. */
+    long activityPeriod;
+
+    List<LeaseId> activeLeases = new ArrayList<>();
+
+    public PipelineService(
+            EventLoop loop,
+            Network network,
+            ServerEndpoint localEndpoint,
+            ReplicaTable table,
+            ReplicaManager replicaManager,
+            long writeBufferBytes) {
+        this.loop = loop;
+        this.localEndpoint = localEndpoint;
+        this.table = table;
+        this.replicaManager = replicaManager;
+        this.downstreamPool = new PipelinePool(loop, network);
+        this.watches = new WatchRegistry(table);
+        this.bufferLimiter = new WriteBufferLimiter(writeBufferBytes);
+        table.addChangeListener(watches::notifyWatches);
+    }
+
+    public ConnectionListener<PipelineRequest> acceptConnection(Connection<PipelineResponse> connection) {
+        return new PipelineSession(this, connection);
+    }
+
+    public int getWriteStreamCount() {
+        return writeStreamCount;
+    }
+
+    /** Returns the leases under which this server, as a head, received packets since the previous call. */
+    public List<LeaseId> drainActiveLeases() {
+        List<LeaseId> leases = activeLeases;
+        activeLeases = new ArrayList<>();
+        activityPeriod++;
+        return leases;
+    }
+}

@@ -1,0 +1,151 @@
+package io.leasefs.chunkserver.pipeline;
+
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.pipeline.HeartbeatMonitor;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.QueryReplica;
+import io.leasefs.protocol.wire.ReplicaView;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+
+/** One accepted pipeline connection, from a writer, a reader or an upstream server. */
+final class PipelineSession implements ConnectionListener<PipelineRequest> {
+    private static final int MAX_STREAM_COUNT = 1 << 17;
+
+    /** A peer that leaves this many responses above the send queue's high watermark is disconnected. */
+    private static final int MAX_BACKLOG_COUNT = 1 << 17;
+
+    private final PipelineService service;
+    private final Connection<PipelineResponse> connection;
+    private final Long2ObjectMap<SessionStream> streams = new Long2ObjectLinkedOpenHashMap<>();
+    private HeartbeatMonitor monitor;
+    private int backlogCount;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    PipelineSession(PipelineService service, Connection<PipelineResponse> connection) {
+        this.service = service;
+        this.connection = connection;
+        this.monitor = startMonitor();
+    }
+
+    @Override
+    public void onMessage(PipelineRequest request, ByteBuf payload) {
+        monitor.recordReceive();
+        long streamId = request.getStreamId();
+        SessionStream stream = streams.get(streamId);
+        switch (request.getBodyCase()) {
+            case APPEND -> {
+                if (stream instanceof ReplicaWriteStream writeStream) {
+                    writeStream.appendPackets(payload);
+                }
+            }
+            case CLOSE -> {
+                if (stream != null) {
+                    stream.close();
+                }
+            }
+            case CREATE, QUERY -> {
+                if (stream != null) {
+                    stream.close();
+                    rejectStream(streamId, ErrorCode.INVALID_ARGUMENT, "is already open");
+                } else if (streams.size() >= MAX_STREAM_COUNT) {
+                    rejectStream(streamId, ErrorCode.UNAVAILABLE, "exceeds the limit of " + MAX_STREAM_COUNT);
+                } else if (request.hasQuery()) {
+                    answerQuery(streamId, request.getQuery());
+                } else {
+                    var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
+                    streams.put(streamId, writeStream);
+                    writeStream.createReplicas();
+                }
+            }
+            case HEARTBEAT, BODY_NOT_SET -> {}
+        }
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+        close();
+    }
+
+    void sendResponse(long streamId, PipelineResponse.Builder response) {
+        if (isClosed) {
+            return;
+        }
+        monitor.recordSend();
+        connection.send(response.setStreamId(streamId).build());
+        if (connection.isWritable()) {
+            backlogCount = 0;
+        } else if (++backlogCount == MAX_BACKLOG_COUNT) {
+            service.loop.execute(this::close);
+        }
+    }
+
+    void removeStream(long streamId) {
+        streams.remove(streamId);
+    }
+
+    /** Returns false if reading is already paused. */
+    boolean pauseReading() {
+        if (isPaused) {
+            return false;
+        }
+        isPaused = true;
+        connection.setReadEnabled(false);
+        return true;
+    }
+
+    void resumeReading() {
+        isPaused = false;
+        if (!isClosed) {
+            monitor.recordReceive();
+            connection.setReadEnabled(true);
+        }
+    }
+
+    private void answerQuery(long streamId, QueryReplica query) {
+        var chunkId = new ChunkId(query.getFileId(), query.getChunkIndex());
+        ReplicaView view = service.table.describeView(chunkId, query.getPipelineId());
+        if (query.getWatch() && view.getState() == ReplicaView.State.CONTINUOUS) {
+            streams.put(streamId, service.watches.addWatch(this, streamId, chunkId, query.getPipelineId(), view));
+        }
+        sendResponse(streamId, PipelineResponse.newBuilder().setReplicaView(view));
+    }
+
+    private void rejectStream(long streamId, ErrorCode code, String problem) {
+        Failure failure = LeaseFsException.createFailure(code, "stream %d %s", streamId, problem);
+        sendResponse(streamId, PipelineResponse.newBuilder().setFailure(failure));
+    }
+
+    private HeartbeatMonitor startMonitor() {
+        return HeartbeatMonitor.startForPipeline(
+                service.loop,
+                () -> sendResponse(0, PipelineResponse.newBuilder().setHeartbeat(Empty.getDefaultInstance())),
+                this::handleSilence);
+    }
+
+    /** While this side does not read, silence says nothing about the peer. */
+    private void handleSilence() {
+        if (isPaused) {
+            monitor = startMonitor();
+        } else {
+            close();
+        }
+    }
+
+    private void close() {
+        isClosed = true;
+        monitor.stop();
+        connection.close();
+        new ArrayList<>(streams.values()).forEach(SessionStream::close);
+    }
+}

@@ -1,0 +1,305 @@
+package io.leasefs.chunkserver.pipeline;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.replica.OpenReplica;
+import io.leasefs.chunkserver.store.AppendListener;
+import io.leasefs.chunkserver.store.PacketSequence;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.StoreFailures;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.pipeline.WriteStream;
+import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's part of one pipeline. It verifies packets, forwards and stores them in parallel, and acknowledges them
+ * once they are durable here and downstream.
+ *
+ * <p>Invariant: a closed stream acknowledges nothing, and does not advance the committed progress. A fence relies on it.
+ */
+final class ReplicaWriteStream implements SessionStream, AppendListener, WriteStream.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriteStream.class);
+
+    private record PendingAppend(Progress progress, int byteCount) {}
+
+    private final PipelineService service;
+    private final PipelineSession session;
+    private final long streamId;
+    private final CreateReplica create;
+    private final ChunkId chunkId;
+    private final PacketSequence receivedPackets = new PacketSequence();
+    private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>(2);
+    private @Nullable OpenReplica replica;
+    private @Nullable WriteStream downstream;
+    private Progress localProgress = Progress.getDefaultInstance();
+    private Progress downstreamProgress = Progress.getDefaultInstance();
+    private long pendingBytes;
+    private long activityPeriod = -1;
+    private boolean isDownstreamCreated;
+    private boolean isClosed;
+
+    ReplicaWriteStream(PipelineService service, PipelineSession session, long streamId, CreateReplica create) {
+        this.service = service;
+        this.session = session;
+        this.streamId = streamId;
+        this.create = create;
+        this.chunkId = new ChunkId(create.getFileId(), create.getChunkIndex());
+        service.writeStreamCount++;
+    }
+
+    /** Creates the local replica and the downstream ones in parallel. */
+    void createReplicas() {
+        try {
+            validateCreate();
+        } catch (LeaseFsException e) {
+            failStream(e.getFailure());
+            return;
+        }
+        int nextIndex = create.getMemberIndex() + 1;
+        if (nextIndex < create.getMembersCount()) {
+            downstream = service.downstreamPool.openWriteStream(
+                    create.toBuilder().setMemberIndex(nextIndex).build(), this);
+        } else {
+            isDownstreamCreated = true;
+        }
+        var header =
+                new ReplicaHeader(chunkId, create.getVersion(), create.getAttempt(), create.getPipelineId(), false);
+        DiskTasks.handleResult(
+                service.loop,
+                service.replicaManager.createReplica(header, create.getCapacityBytes(), this::failStream),
+                this::attachReplica,
+                this::failLocally);
+    }
+
+    void appendPackets(ByteBuf packets) {
+        int byteCount = packets.readableBytes();
+        OpenReplica target = replica;
+        try {
+            if (target == null || !isDownstreamCreated) {
+                throw createViolation("has packets before its replicas are created");
+            }
+            Progress progress = verifyPackets(packets);
+            acquireResources(target, byteCount);
+            pendingAppends.add(new PendingAppend(progress, byteCount));
+            pendingBytes += byteCount;
+        } catch (LeaseFsException e) {
+            failLocally(e);
+            return;
+        }
+        if (downstream != null) {
+            downstream.appendPackets(packets.retainedDuplicate());
+        }
+        target.recordPacket();
+        target.getStored().appendPackets(packets.retainedDuplicate(), this);
+        if (isHead() && activityPeriod != service.activityPeriod) {
+            activityPeriod = service.activityPeriod;
+            service.activeLeases.add(LeaseId.newBuilder()
+                    .setFileId(create.getFileId())
+                    .setEpoch(create.getVersion())
+                    .build());
+        }
+    }
+
+    @Override
+    public void onDurable(Progress durable) {
+        localProgress = durable;
+        acknowledgePackets();
+    }
+
+    @Override
+    public void onAppendFailure(IOException cause) {
+        LOG.warn("Cannot append to chunk {}: {}", chunkId, cause.toString());
+        if (replica != null) {
+            replica.getVolume().reportError(cause);
+        }
+        failLocally(cause);
+        service.watches.notifyWatches(chunkId);
+    }
+
+    @Override
+    public void onCreated() {
+        isDownstreamCreated = true;
+        acknowledgeCreation();
+    }
+
+    @Override
+    public void onAcknowledged(Progress progress) {
+        downstreamProgress = progress;
+        acknowledgePackets();
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        failStream(failure);
+    }
+
+    @Override
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        service.writeStreamCount--;
+        session.removeStream(streamId);
+        if (downstream != null) {
+            downstream.close();
+        }
+        if (replica != null) {
+            detachReplica(replica);
+        }
+    }
+
+    private void validateCreate() throws LeaseFsException {
+        int memberIndex = create.getMemberIndex();
+        if (create.getMembersCount() != Protocols.REPLICA_COUNT
+                || memberIndex < 0
+                || memberIndex >= create.getMembersCount()
+                || create.getPipelineId() == 0
+                || create.getCapacityBytes() <= 0) {
+            throw createViolation("has invalid members, member_index, pipeline_id or capacity_bytes");
+        }
+        ServerEndpoint expected = create.getMembers(memberIndex);
+        if (expected.getStorageId() != service.localEndpoint.getStorageId()
+                || expected.getBootId() != service.localEndpoint.getBootId()) {
+            Failure failure = LeaseFsException.createFailure(
+                    ErrorCode.UNAVAILABLE,
+                    "chunk server %s has restarted since the pipeline of chunk %s was allocated",
+                    service.localEndpoint.getAddress(),
+                    chunkId);
+            throw LeaseFsException.fromFailure(failure.toBuilder()
+                    .setSuspectStorageId(expected.getStorageId())
+                    .build());
+        }
+    }
+
+    private Progress verifyPackets(ByteBuf packets) throws LeaseFsException {
+        int index = packets.readerIndex();
+        do {
+            int packetLength = Packets.verifyPacket(packets, index, chunkId.fileId());
+            if (!receivedPackets.addPacket(packets, index)) {
+                throw createViolation("has a packet at offset %d, expected %d"
+                        .formatted(
+                                Packets.getStartOffset(packets, index),
+                                receivedPackets.getProgress().getEndOffset()));
+            }
+            index += packetLength;
+        } while (index < packets.writerIndex());
+
+        Progress progress = receivedPackets.getProgress();
+        if (progress.getEndOffset() - progress.getStartOffset() > create.getCapacityBytes()) {
+            throw createViolation("exceeds capacity_bytes " + create.getCapacityBytes());
+        }
+        // Checked before this message is counted: the sender may take a repeated flush point for acknowledged.
+        if (pendingBytes > Protocols.STREAM_WINDOW_BYTES) {
+            throw createViolation("exceeds the window of " + Protocols.STREAM_WINDOW_BYTES + " bytes");
+        }
+        return progress;
+    }
+
+    private void acquireResources(OpenReplica target, int byteCount) throws LeaseFsException {
+        if (!target.getVolume().chargeBytes(byteCount)) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE, "disk %s is full", target.getVolume().getName());
+        }
+        if (isHead()) {
+            service.bufferLimiter.acquireForWriter(byteCount, session);
+        } else if (!service.bufferLimiter.tryAcquireForServer(byteCount)) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE,
+                    "the write buffers of chunk server %s are full",
+                    service.localEndpoint.getAddress());
+        }
+    }
+
+    private void attachReplica(OpenReplica newReplica) {
+        replica = newReplica;
+        if (isHead()) {
+            newReplica.setCommitted(Progress.getDefaultInstance());
+        }
+        if (isClosed) {
+            detachReplica(newReplica);
+        } else {
+            acknowledgeCreation();
+        }
+    }
+
+    /** The pending packets stay in memory until the store has written them. */
+    private void detachReplica(OpenReplica oldReplica) {
+        oldReplica.detachStream();
+        service.watches.notifyWatches(chunkId);
+        DiskTasks.handleCompletion(
+                service.loop,
+                oldReplica.getStored().stopAppends(),
+                () -> service.bufferLimiter.releaseBytes(pendingBytes));
+    }
+
+    private void acknowledgeCreation() {
+        if (replica != null && isDownstreamCreated) {
+            session.sendResponse(streamId, PipelineResponse.newBuilder().setCreated(Empty.getDefaultInstance()));
+        }
+    }
+
+    private void acknowledgePackets() {
+        if (isClosed || replica == null) {
+            return;
+        }
+        Progress acknowledged = null;
+        long releasedBytes = 0;
+        while (!pendingAppends.isEmpty() && isDurableEverywhere(pendingAppends.getFirst())) {
+            PendingAppend append = pendingAppends.removeFirst();
+            acknowledged = append.progress();
+            releasedBytes += append.byteCount();
+        }
+        if (acknowledged == null) {
+            return;
+        }
+        pendingBytes -= releasedBytes;
+        session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
+        if (isHead()) {
+            replica.setCommitted(acknowledged);
+            service.watches.notifyWatches(chunkId);
+        }
+        service.bufferLimiter.releaseBytes(releasedBytes);
+    }
+
+    private boolean isDurableEverywhere(PendingAppend append) {
+        return PacketSequence.includesProgress(localProgress, append.progress())
+                && (downstream == null || PacketSequence.includesProgress(downstreamProgress, append.progress()));
+    }
+
+    private boolean isHead() {
+        return create.getMemberIndex() == 0;
+    }
+
+    private void failLocally(IOException error) {
+        failStream(StoreFailures.createFailure(error).toBuilder()
+                .setSuspectStorageId(service.localEndpoint.getStorageId())
+                .build());
+    }
+
+    private void failStream(Failure failure) {
+        if (!isClosed) {
+            session.sendResponse(streamId, PipelineResponse.newBuilder().setFailure(failure));
+            close();
+        }
+    }
+
+    private LeaseFsException createViolation(String problem) {
+        return LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "write stream of chunk %s %s", chunkId, problem);
+    }
+}

@@ -1,0 +1,95 @@
+package io.leasefs.chunkserver.read;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
+public final class ReadService {
+    private final EventLoop serverLoop;
+    private final VolumeSet volumes;
+    private final ReplicaTable table;
+    private final ReplicaManager replicaManager;
+
+    public ReadService(EventLoop serverLoop, VolumeSet volumes, ReplicaTable table, ReplicaManager replicaManager) {
+        this.serverLoop = serverLoop;
+        this.volumes = volumes;
+        this.table = table;
+        this.replicaManager = replicaManager;
+    }
+
+    /** Accepts connections, and assigns them to {@code readLoops} in rotation. */
+    public void listen(Network network, List<EventLoop> readLoops) {
+        var connectionCount = new AtomicInteger();
+        network.listen(
+                Protocols.READ,
+                () -> readLoops.get(Math.floorMod(connectionCount.getAndIncrement(), readLoops.size())),
+                connection -> new ReadSession(this, connection));
+    }
+
+    /** Starts a disk task for {@code request}, whose result arrives on {@code loop}. */
+    CompletableFuture<ByteBuf> startRead(EventLoop loop, ReadRequest request) throws LeaseFsException {
+        if (request.getLength() <= 0 || request.getLength() > Protocols.MAX_READ_BYTES) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "read length %d is not between 1 and %d",
+                    request.getLength(),
+                    Protocols.MAX_READ_BYTES);
+        }
+        StoredReplica replica = table.findReplica(new ChunkId(request.getFileId(), request.getChunkIndex()));
+        if (replica == null || !matchesRequest(replica, request)) {
+            throw createUnavailable(request);
+        }
+        return DiskTasks.submitTask(
+                volumes.getVolume(replica).getAttachedDisk().readExecutor(), loop, () -> readPackets(replica, request));
+    }
+
+    private ByteBuf readPackets(StoredReplica replica, ReadRequest request) throws IOException {
+        try {
+            return replica.readPackets(request.getOffset(), request.getLength());
+        } catch (DamagedReplicaException e) {
+            if (!replica.equals(table.findReplica(replica.getChunkId()))) {
+                throw createUnavailable(request);
+            }
+            serverLoop.execute(() -> replicaManager.reportDamage(replica, e));
+            throw e;
+        }
+    }
+
+    private static boolean matchesRequest(StoredReplica replica, ReadRequest request) {
+        if (request.getPipelineId() == 0) {
+            return replica.getVersion() == request.getVersion();
+        }
+        return switch (replica) {
+            case SealedReplica _ -> true;
+            case UnsealedReplica unsealed -> unsealed.getHeader().pipelineId() == request.getPipelineId();
+        };
+    }
+
+    private static LeaseFsException createUnavailable(ReadRequest request) {
+        return LeaseFsException.create(
+                ErrorCode.REPLICA_UNAVAILABLE,
+                "the server has no replica of chunk %d/%d with version %d or pipeline id %x",
+                request.getFileId(),
+                request.getChunkIndex(),
+                request.getVersion(),
+                request.getPipelineId());
+    }
+}

@@ -1,0 +1,389 @@
+package io.leasefs.chunkserver.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.volume.Volume;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.SealReplica;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of replicas, and the only writer of the {@link ReplicaTable}. Confined to the server's loop.
+ *
+ * <p>Operations on one chunk run in order. While one waits for the disk, only the failure of that disk can change the
+ * chunk's table entry, so each continuation checks for that alone.
+ */
+public final class ReplicaManager {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+
+    /** Among replicas of one chunk, which an interrupted replacement or a returning disk leaves, the greatest is kept. */
+    private static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
+                    replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
+            .thenComparingLong(StoredReplica::getVersion)
+            .thenComparingLong(replica -> getDurable(replica).getEndOffset())
+            .thenComparingLong(replica -> getDurable(replica).getFlushPoint())
+            .thenComparingLong(replica -> replica instanceof UnsealedReplica unsealed
+                    ? unsealed.getHeader().attempt()
+                    : 0);
+
+    private final EventLoop loop;
+    private final VolumeSet volumes;
+    private final ReplicaTable table;
+    private final ChunkOperationQueue operations;
+
+    public ReplicaManager(EventLoop loop, VolumeSet volumes, ReplicaTable table, List<StoredReplica> inventory) {
+        this.loop = loop;
+        this.volumes = volumes;
+        this.table = table;
+        this.operations = new ChunkOperationQueue(loop);
+        inventory.forEach(this::addLoadedReplica);
+        volumes.addChangeListener(this::dropReplicasIfFailed);
+    }
+
+    /**
+     * Creates an empty replica for a write stream.
+     *
+     * @param streamTerminator must end the stream before it returns, and detach it from the replica
+     */
+    public CompletableFuture<OpenReplica> createReplica(
+            ReplicaHeader header, long capacityBytes, Consumer<Failure> streamTerminator) {
+        ChunkId chunkId = header.chunkId();
+        return operations.submitOperation(chunkId, () -> {
+            if (table.findReplica(chunkId) == null) {
+                return createOnVolume(header, capacityBytes, streamTerminator);
+            }
+            OpenReplica existing = table.findOpenReplica(chunkId);
+            if (existing == null || !isReplaceable(existing, header)) {
+                return failedFuture(LeaseFsException.create(
+                        ErrorCode.ALREADY_EXISTS, "the server already has a replica of chunk %s", chunkId));
+            }
+            return discardReplica(existing.getStored(), "was replaced by a later attempt")
+                    .thenCompose(_ -> createOnVolume(header, capacityBytes, streamTerminator));
+        });
+    }
+
+    /**
+     * Stops a replica's write stream, verifies its packets and stores the new version. Never fails.
+     *
+     * <p>Invariant: the stream has ended before the durable prefix is read. Otherwise a stale writer's flush could be
+     * acknowledged beyond the recovered length.
+     */
+    public CompletableFuture<FenceResult> fenceReplica(FenceReplica command) {
+        var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
+        return operations.submitOperation(chunkId, () -> {
+            OpenReplica replica = findFenceTarget(chunkId, command);
+            if (replica == null) {
+                return completedFuture(describeFence(chunkId, command));
+            }
+            replica.isFenced = true;
+            replica.terminateStream(LeaseFsException.createFailure(
+                    ErrorCode.LEASE_LOST, "chunk %s was fenced at version %d", chunkId, command.getVersion()));
+            return (replica.isVerified ? CompletableFuture.<Void>completedFuture(null) : verifyOpenReplica(replica))
+                    .thenCompose(_ -> storeVersion(replica, command.getVersion()))
+                    .thenApply(_ -> {
+                        table.publishChange(chunkId);
+                        return describeFence(chunkId, command);
+                    });
+        });
+    }
+
+    /** Makes an open replica sealed or stale, and reports the chunk in any case. Never fails. */
+    public CompletableFuture<Void> sealReplica(SealReplica command) {
+        var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
+        return operations.submitOperation(chunkId, () -> {
+            OpenReplica replica = table.findOpenReplica(chunkId);
+            if (replica == null) {
+                table.publishChange(chunkId);
+                return completedFuture(null);
+            }
+            replica.terminateStream(
+                    LeaseFsException.createFailure(ErrorCode.REPLICA_UNAVAILABLE, "chunk %s is sealed", chunkId));
+            return replica.getStored().stopAppends().thenCompose(_ -> sealOrMarkStale(replica, command));
+        });
+    }
+
+    /** Deletes a replica if it matches, and reports the chunk in any case. Never fails. */
+    public CompletableFuture<Void> deleteReplica(DeleteReplica command) {
+        var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
+        return operations.submitOperation(chunkId, () -> {
+            StoredReplica replica = table.findReplica(chunkId);
+            OpenReplica open = table.findOpenReplica(chunkId);
+            boolean matches =
+                    command.getPipelineId() == 0 || (open != null && open.hasPipelineId(command.getPipelineId()));
+            if (replica == null || !matches) {
+                table.publishChange(chunkId);
+                return completedFuture(null);
+            }
+            return discardReplica(replica, "was deleted");
+        });
+    }
+
+    /**
+     * Replaces the chunk's replica, if any, with a complete copy. The copy is sealed to {@code extent} if its pipeline
+     * id is 0, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
+     */
+    public CompletableFuture<Void> installCopy(UnsealedReplica copy, Progress extent) {
+        ChunkId chunkId = copy.getChunkId();
+        return operations.submitOperation(chunkId, () -> {
+            if (copy.getHeader().pipelineId() == 0) {
+                return copy.sealReplica(extent.getStartOffset(), extent.getEndOffset())
+                        .thenCompose(this::replaceReplica);
+            }
+            StoredReplica existing = table.findReplica(chunkId);
+            OpenReplica open = table.findOpenReplica(chunkId);
+            if (existing != null && (open == null || open.isStale || existing.getVersion() > copy.getVersion())) {
+                return failedFuture(LeaseFsException.create(
+                        ErrorCode.ALREADY_EXISTS,
+                        "the recovery of chunk %s at version %d has been superseded",
+                        chunkId,
+                        copy.getVersion()));
+            }
+            return copy.fenceReplica(copy.getVersion()).thenCompose(_ -> replaceReplica(copy));
+        });
+    }
+
+    /** Handles damage that a read found. Has no effect if {@code replica} was deleted, sealed or replaced since. */
+    public void reportDamage(StoredReplica replica, IOException cause) {
+        CompletableFuture<Void> handled = operations.submitOperation(
+                replica.getChunkId(), () -> isInTable(replica) ? handleDamage(replica, cause) : completedFuture(null));
+        DiskTasks.handleCompletion(loop, handled, () -> {});
+    }
+
+    private CompletableFuture<Void> handleDamage(StoredReplica replica, IOException cause) {
+        if (replica instanceof SealedReplica sealed && !sealed.isCorrupt()) {
+            recordError(replica, cause);
+            CompletableFuture<Void> marked = sealed.markCorrupt();
+            table.putSealedReplica(sealed);
+            return recordAnyError(replica, marked);
+        }
+        OpenReplica open = table.findOpenReplica(replica.getChunkId());
+        if (open == null || open.getStored().isFailed()) {
+            return completedFuture(null);
+        }
+        recordError(replica, cause);
+        open.terminateStream(createDiskFailure(cause.toString()));
+        return verifyOpenReplica(open).thenRun(() -> table.publishChange(replica.getChunkId()));
+    }
+
+    private CompletableFuture<OpenReplica> createOnVolume(
+            ReplicaHeader header, long capacityBytes, Consumer<Failure> streamTerminator) {
+        Volume volume;
+        try {
+            volume = volumes.selectVolume(capacityBytes);
+        } catch (LeaseFsException e) {
+            return failedFuture(e);
+        }
+        return volume.getStore()
+                .createReplica(header)
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        volume.reportError(DiskTasks.unwrapIoException(error));
+                    }
+                })
+                .thenCompose(stored -> {
+                    if (volume.isFailed()) {
+                        return failedFuture(LeaseFsException.fromFailure(createVolumeFailure(volume)));
+                    }
+                    var replica = new OpenReplica(stored, volume, true);
+                    replica.attachStream(streamTerminator);
+                    table.putOpenReplica(replica);
+                    return completedFuture(replica);
+                });
+    }
+
+    private static boolean isReplaceable(OpenReplica existing, ReplicaHeader header) {
+        ReplicaHeader old = existing.getStored().getHeader();
+        boolean isEarlier =
+                old.version() != header.version() ? old.version() < header.version() : old.attempt() < header.attempt();
+        return isEarlier && !existing.isStale && !existing.isFenced && !existing.hasPackets();
+    }
+
+    private @Nullable OpenReplica findFenceTarget(ChunkId chunkId, FenceReplica command) {
+        OpenReplica replica = table.findOpenReplica(chunkId);
+        return replica != null && !replica.isStale && replica.hasPipelineId(command.getPipelineId()) ? replica : null;
+    }
+
+    private CompletableFuture<Void> storeVersion(OpenReplica replica, long version) {
+        UnsealedReplica stored = replica.getStored();
+        return isInTable(stored) && !stored.isFailed() && stored.getVersion() < version
+                ? recordAnyError(stored, stored.fenceReplica(version))
+                : completedFuture(null);
+    }
+
+    private FenceResult describeFence(ChunkId chunkId, FenceReplica command) {
+        FenceResult.Builder result = FenceResult.newBuilder()
+                .setFileId(command.getFileId())
+                .setChunkIndex(command.getChunkIndex())
+                .setVersion(command.getVersion());
+        OpenReplica replica = findFenceTarget(chunkId, command);
+        if (replica != null) {
+            UnsealedReplica stored = replica.getStored();
+            result.setIsPresent(true)
+                    .setIsContinuous(replica.isContinuous())
+                    .setDurable(stored.getDurable())
+                    .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion());
+        }
+        return result.build();
+    }
+
+    /** An unreadable replica is dropped, because its length is unknown. Its file stays until the next start. */
+    private CompletableFuture<Void> verifyOpenReplica(OpenReplica replica) {
+        UnsealedReplica stored = replica.getStored();
+        replica.isVerified = true;
+        return stored.verifyPackets().exceptionally(error -> {
+            recordError(stored, DiskTasks.unwrapIoException(error));
+            table.removeReplica(stored.getChunkId());
+            return null;
+        });
+    }
+
+    private CompletableFuture<Void> sealOrMarkStale(OpenReplica replica, SealReplica command) {
+        UnsealedReplica stored = replica.getStored();
+        Progress durable = stored.getDurable();
+        boolean isCurrent = isInTable(stored)
+                && !stored.isFailed()
+                && stored.getVersion() == command.getVersion()
+                && durable.getStartOffset() <= command.getStartOffset()
+                && command.getStartOffset() < command.getEndOffset()
+                && command.getEndOffset() <= durable.getEndOffset();
+        if (!isCurrent) {
+            replica.isStale = true;
+            table.publishChange(stored.getChunkId());
+            return completedFuture(null);
+        }
+        return stored.sealReplica(command.getStartOffset(), command.getEndOffset())
+                .handle((sealedReplica, error) -> {
+                    if (error != null) {
+                        // On a full disk the replica stays unsealed and readable, and the leader repeats the seal.
+                        recordError(stored, DiskTasks.unwrapIoException(error));
+                        replica.isStale = stored.isFailed();
+                        if (replica.isStale) {
+                            table.publishChange(stored.getChunkId());
+                        }
+                    } else if (isInTable(stored)) {
+                        table.putSealedReplica(sealedReplica);
+                    }
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> replaceReplica(StoredReplica replacement) {
+        Volume volume = volumes.getVolume(replacement);
+        if (volume.isFailed()) {
+            return failedFuture(LeaseFsException.fromFailure(createVolumeFailure(volume)));
+        }
+        ChunkId chunkId = replacement.getChunkId();
+        StoredReplica existing = table.findReplica(chunkId);
+        terminateStream(chunkId, createRemovalFailure(chunkId, "was replaced by a copy"));
+        putReplica(replacement);
+        return existing == null ? completedFuture(null) : recordAnyError(existing, existing.deleteReplica());
+    }
+
+    /** A replica whose deletion fails or is interrupted is reported again after the next start. */
+    private CompletableFuture<Void> discardReplica(StoredReplica replica, String reason) {
+        terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), reason));
+        table.removeReplica(replica.getChunkId());
+        return recordAnyError(replica, replica.deleteReplica());
+    }
+
+    private void addLoadedReplica(StoredReplica replica) {
+        StoredReplica existing = table.findReplica(replica.getChunkId());
+        if (existing == null) {
+            putReplica(replica);
+            return;
+        }
+        boolean isPreferred = PREFERENCE.compare(replica, existing) > 0;
+        if (isPreferred) {
+            putReplica(replica);
+        }
+        StoredReplica superseded = isPreferred ? existing : replica;
+        DiskTasks.handleCompletion(loop, recordAnyError(superseded, superseded.deleteReplica()), () -> {});
+    }
+
+    private void putReplica(StoredReplica replica) {
+        switch (replica) {
+            case SealedReplica sealed -> table.putSealedReplica(sealed);
+            case UnsealedReplica unsealed ->
+                table.putOpenReplica(new OpenReplica(unsealed, volumes.getVolume(unsealed), false));
+        }
+    }
+
+    private void dropReplicasIfFailed(Volume volume) {
+        if (!volume.isFailed()) {
+            return;
+        }
+        Failure failure = createVolumeFailure(volume);
+        for (StoredReplica replica : table.listReplicas()) {
+            if (replica.getStore().equals(volume.getStore())) {
+                terminateStream(replica.getChunkId(), failure);
+                table.removeReplica(replica.getChunkId());
+            }
+        }
+    }
+
+    private void terminateStream(ChunkId chunkId, Failure failure) {
+        OpenReplica replica = table.findOpenReplica(chunkId);
+        if (replica != null) {
+            replica.terminateStream(failure);
+        }
+    }
+
+    private boolean isInTable(StoredReplica replica) {
+        return replica.equals(table.findReplica(replica.getChunkId()));
+    }
+
+    private CompletableFuture<Void> recordAnyError(StoredReplica replica, CompletableFuture<Void> operation) {
+        return operation.exceptionally(error -> {
+            recordError(replica, DiskTasks.unwrapIoException(error));
+            return null;
+        });
+    }
+
+    private void recordError(StoredReplica replica, IOException error) {
+        Volume volume = volumes.getVolume(replica);
+        LOG.warn("Replica of chunk {} on disk {}: {}", replica.getChunkId(), volume.getName(), error.toString());
+        volume.reportError(error);
+    }
+
+    private Failure createVolumeFailure(Volume volume) {
+        return createDiskFailure("disk " + volume.getName() + " has failed");
+    }
+
+    private Failure createDiskFailure(String message) {
+        return Failure.newBuilder()
+                .setCode(ErrorCode.IO_ERROR)
+                .setMessage(message)
+                .setSuspectStorageId(volumes.getState().storageId())
+                .build();
+    }
+
+    private static Failure createRemovalFailure(ChunkId chunkId, String reason) {
+        return LeaseFsException.createFailure(ErrorCode.REPLICA_UNAVAILABLE, "replica of chunk %s %s", chunkId, reason);
+    }
+
+    private static Progress getDurable(StoredReplica replica) {
+        return replica instanceof UnsealedReplica unsealed ? unsealed.getDurable() : Progress.getDefaultInstance();
+    }
+}

@@ -1,0 +1,150 @@
+package io.leasefs.chunkserver.replica;
+
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReplicaView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's one replica per chunk id. Confined to the server's loop, except for {@link #findReplica}, with which
+ * reads bypass that loop.
+ */
+public final class ReplicaTable {
+    private final ConcurrentNavigableMap<ChunkId, OpenReplica> openReplicas = new ConcurrentSkipListMap<>();
+    private final ConcurrentNavigableMap<ChunkId, SealedReplica> sealedReplicas = new ConcurrentSkipListMap<>();
+    private final Set<ChunkId> corruptChunkIds = new TreeSet<>();
+    private final List<Consumer<ChunkId>> changeListeners = new ArrayList<>();
+    private long sealedDigest;
+
+    /** Adds a listener for every chunk whose report may have changed, or must be sent again. */
+    public void addChangeListener(Consumer<ChunkId> listener) {
+        changeListeners.add(listener);
+    }
+
+    /** Any thread may call it. A seal adds the sealed replica before it removes the open one, so one is found. */
+    public @Nullable StoredReplica findReplica(ChunkId chunkId) {
+        OpenReplica open = openReplicas.get(chunkId);
+        return open != null ? open.getStored() : sealedReplicas.get(chunkId);
+    }
+
+    public int getReplicaCount() {
+        return openReplicas.size() + sealedReplicas.size();
+    }
+
+    /** Returns the XOR digest of the current sealed replicas. */
+    public long getSealedDigest() {
+        return sealedDigest;
+    }
+
+    /** Returns the chunks whose replicas are unsealed, stale or corrupt. */
+    public List<ChunkId> listNonCurrentChunkIds() {
+        List<ChunkId> chunkIds = new ArrayList<>(openReplicas.keySet());
+        chunkIds.addAll(corruptChunkIds);
+        return chunkIds;
+    }
+
+    /** Returns up to {@code limit} current sealed replicas in order, after {@code previousChunkId} unless it is null. */
+    public List<SealedReplica> listCurrentReplicas(@Nullable ChunkId previousChunkId, int limit) {
+        Map<ChunkId, SealedReplica> remaining =
+                previousChunkId == null ? sealedReplicas : sealedReplicas.tailMap(previousChunkId, false);
+        List<SealedReplica> replicas = new ArrayList<>();
+        for (SealedReplica replica : remaining.values()) {
+            if (replicas.size() == limit) {
+                break;
+            }
+            if (!replica.isCorrupt()) {
+                replicas.add(replica);
+            }
+        }
+        return replicas;
+    }
+
+    public ReplicaReport describeReplica(ChunkId chunkId) {
+        ReplicaReport.Builder report = ReplicaReport.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setState(ReplicaState.REMOVED);
+        OpenReplica open = openReplicas.get(chunkId);
+        SealedReplica sealed = open == null ? sealedReplicas.get(chunkId) : null;
+        if (open != null) {
+            report.setState(open.isStale ? ReplicaState.STALE : ReplicaState.UNSEALED)
+                    .setVersion(open.getStored().getVersion())
+                    .setPipelineId(open.getStored().getHeader().pipelineId())
+                    .setDurable(open.getStored().getDurable());
+        } else if (sealed != null) {
+            report.setState(sealed.isCorrupt() ? ReplicaState.CORRUPT : ReplicaState.SEALED)
+                    .setVersion(sealed.getVersion());
+        }
+        return report.build();
+    }
+
+    /** Returns the answer to a query for the replica of {@code pipelineId}. */
+    public ReplicaView describeView(ChunkId chunkId, long pipelineId) {
+        OpenReplica open = openReplicas.get(chunkId);
+        if (open != null && !open.isStale && open.hasPipelineId(pipelineId)) {
+            return open.describeView();
+        }
+        boolean isSealed = open != null ? open.isStale : sealedReplicas.containsKey(chunkId);
+        return ReplicaView.newBuilder()
+                .setState(isSealed ? ReplicaView.State.SEALED : ReplicaView.State.ABSENT)
+                .build();
+    }
+
+    @Nullable
+    OpenReplica findOpenReplica(ChunkId chunkId) {
+        return openReplicas.get(chunkId);
+    }
+
+    List<StoredReplica> listReplicas() {
+        List<StoredReplica> replicas = new ArrayList<>(sealedReplicas.values());
+        openReplicas.values().forEach(open -> replicas.add(open.getStored()));
+        return replicas;
+    }
+
+    void putOpenReplica(OpenReplica replica) {
+        ChunkId chunkId = replica.getStored().getChunkId();
+        openReplicas.put(chunkId, replica);
+        forgetSealedReplica(chunkId, sealedReplicas.remove(chunkId));
+        publishChange(chunkId);
+    }
+
+    /** Also records that a replica in the table has become corrupt. */
+    void putSealedReplica(SealedReplica replica) {
+        ChunkId chunkId = replica.getChunkId();
+        forgetSealedReplica(chunkId, sealedReplicas.put(chunkId, replica));
+        if (replica.isCorrupt()) {
+            corruptChunkIds.add(chunkId);
+        } else {
+            sealedDigest ^= chunkId.computeDigest();
+        }
+        openReplicas.remove(chunkId);
+        publishChange(chunkId);
+    }
+
+    void removeReplica(ChunkId chunkId) {
+        openReplicas.remove(chunkId);
+        forgetSealedReplica(chunkId, sealedReplicas.remove(chunkId));
+        publishChange(chunkId);
+    }
+
+    void publishChange(ChunkId chunkId) {
+        changeListeners.forEach(listener -> listener.accept(chunkId));
+    }
+
+    private void forgetSealedReplica(ChunkId chunkId, @Nullable SealedReplica previous) {
+        if (previous != null && !corruptChunkIds.remove(chunkId)) {
+            sealedDigest ^= chunkId.computeDigest();
+        }
+    }
+}

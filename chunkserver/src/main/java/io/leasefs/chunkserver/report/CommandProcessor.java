@@ -1,0 +1,137 @@
+package io.leasefs.chunkserver.report;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.transfer.ReplicaCopier;
+import io.leasefs.chunkserver.transfer.Scrubber;
+import io.leasefs.chunkserver.volume.ServerState;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealReplica;
+import io.leasefs.protocol.wire.VerifyReplica;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Runs the commands of the highest leader term, and refuses the others. Confined to the server's loop.
+ *
+ * <p>Invariant: when a term is acknowledged, it is durable and no command of a lower term can still take effect.
+ * Otherwise two leaders could each delete a different surplus replica of one chunk.
+ *
+ * <p>Beyond the bounds below, commands are dropped; the leader repeats them.
+ */
+public final class CommandProcessor {
+    private static final int MAX_DEFERRED_COUNT = 256;
+    private static final int MAX_RUNNING_COUNT = 1 << 16;
+
+    /** Lower than {@link #MAX_RUNNING_COUNT}, so that a backlog of deletions leaves room for fences and seals. */
+    private static final int MAX_RUNNING_COUNT_FOR_DELETES = 1 << 14;
+
+    private record DeferredCommand(ReportConnection connection, ReportCommand command) {}
+
+    private final EventLoop loop;
+    private final VolumeSet volumes;
+    private final ReplicaManager replicaManager;
+    private final ReplicaCopier copier;
+    private final Scrubber scrubber;
+    private final Queue<DeferredCommand> deferredCommands = new ArrayDeque<>();
+    private int runningCount;
+    private boolean isChangingTerm = true;
+
+    public CommandProcessor(
+            EventLoop loop, VolumeSet volumes, ReplicaManager replicaManager, ReplicaCopier copier, Scrubber scrubber) {
+        this.loop = loop;
+        this.volumes = volumes;
+        this.replicaManager = replicaManager;
+        this.copier = copier;
+        this.scrubber = scrubber;
+        // Deferred, so that the replicas of a failed volume are removed first.
+        volumes.addChangeListener(_ -> loop.execute(this::tryFinishTermChange));
+    }
+
+    /** Handles a command that has a term. */
+    void processCommand(ReportConnection connection, ReportCommand command) {
+        LeaderTerm acceptedTerm = volumes.getState().acceptedTerm();
+        int termOrder = ServerState.TERM_ORDER.compare(command.getTerm(), acceptedTerm);
+        if (termOrder < 0) {
+            connection.queueMessage(ReportMessage.newBuilder().setTermRejected(acceptedTerm));
+            return;
+        }
+        volumes.advanceState(command.getTerm(), command.getPosition());
+        if (termOrder > 0) {
+            isChangingTerm = true;
+            deferredCommands.clear();
+            copier.cancelCopies(_ -> true);
+        }
+        if (!isChangingTerm) {
+            runCommand(connection, command);
+        } else if (deferredCommands.size() < MAX_DEFERRED_COUNT) {
+            deferredCommands.add(new DeferredCommand(connection, command));
+            tryFinishTermChange();
+        }
+    }
+
+    private void tryFinishTermChange() {
+        if (!isChangingTerm || runningCount > 0 || !volumes.isTermDurable()) {
+            return;
+        }
+        isChangingTerm = false;
+        while (!deferredCommands.isEmpty()) {
+            DeferredCommand deferred = deferredCommands.remove();
+            runCommand(deferred.connection(), deferred.command());
+        }
+    }
+
+    private void runCommand(ReportConnection connection, ReportCommand command) {
+        connection.acknowledgeTerm(command.getTerm());
+        for (SealReplica seal : command.getSealsList()) {
+            runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal));
+        }
+        for (FenceReplica fence : command.getFencesList()) {
+            runOperation(
+                    MAX_RUNNING_COUNT,
+                    () -> replicaManager.fenceReplica(fence).thenAccept(connection::queueFenceResult));
+        }
+        Set<ChunkId> deletedChunkIds = new HashSet<>();
+        for (DeleteReplica delete : command.getDeletesList()) {
+            if (delete.getPipelineId() == 0) {
+                deletedChunkIds.add(new ChunkId(delete.getFileId(), delete.getChunkIndex()));
+            }
+            runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
+        }
+        if (!deletedChunkIds.isEmpty()) {
+            copier.cancelCopies(copy -> deletedChunkIds.contains(new ChunkId(copy.getFileId(), copy.getChunkIndex())));
+        }
+        for (CopyReplica copy : command.getCopiesList()) {
+            runOperation(
+                    MAX_RUNNING_COUNT,
+                    () -> copier.copyReplica(copy)
+                            .thenAccept(result -> connection.queueMessage(
+                                    ReportMessage.newBuilder().setCopyResult(result))));
+        }
+        for (VerifyReplica verification : command.getVerificationsList()) {
+            scrubber.requestVerification(new ChunkId(verification.getFileId(), verification.getChunkIndex()));
+        }
+    }
+
+    private void runOperation(int maxRunningCount, Supplier<CompletableFuture<Void>> operation) {
+        if (runningCount < maxRunningCount) {
+            runningCount++;
+            DiskTasks.handleCompletion(loop, operation.get(), () -> {
+                runningCount--;
+                tryFinishTermChange();
+            });
+        }
+    }
+}

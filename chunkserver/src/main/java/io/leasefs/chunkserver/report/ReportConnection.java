@@ -1,0 +1,226 @@
+package io.leasefs.chunkserver.report;
+
+import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.FenceResults;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.ReplicaChanges;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealedSlice;
+import io.leasefs.protocol.wire.ServerHeartbeat;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one metadata server.
+ *
+ * <p>It queues the ids of changed chunks, and reads their state when it sends them, so that a slow receiver gets only
+ * the latest state. No other message is sent while a change is queued; results, digests and slices therefore never
+ * precede the changes that they reflect. A connection whose queues overflow closes, and the next one starts anew.
+ */
+final class ReportConnection implements ConnectionListener<ReportCommand> {
+    private static final int MAX_ITEMS_PER_MESSAGE = 16_384;
+    private static final int MAX_QUEUED_COUNT = 1 << 17;
+    private static final Duration BATCH_DELAY = Duration.ofMillis(1);
+
+    /** 10 s, counted in heartbeats, so that a pause of this process is not taken for the peer's silence. */
+    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 20;
+
+    private final ReportService service;
+    private final ReplicaTable table;
+    private final Consumer<String> closeHandler;
+    private final Connection<ReportMessage> connection;
+    private final SequencedSet<ChunkId> changedChunkIds;
+    private final int maxChangedCount;
+    private final Queue<FenceResult> fenceResults = new ArrayDeque<>();
+    private final Queue<ReportMessage.Builder> queuedMessages = new ArrayDeque<>();
+    private @Nullable List<LeaseId> heartbeatLeases;
+    private @Nullable LeaderTerm acknowledgedTerm;
+    private @Nullable ChunkId lastSlicedChunkId;
+    private long pulledSliceCount;
+    private int unansweredHeartbeatCount;
+    private boolean isLastSliceSent;
+    private boolean isSendScheduled;
+    private boolean hasReceived;
+    private boolean isClosed;
+
+    /** @param closeHandler gets the reason when the connection ends */
+    ReportConnection(ReportService service, String address, Consumer<String> closeHandler) {
+        this.service = service;
+        this.table = service.table;
+        this.closeHandler = closeHandler;
+        this.changedChunkIds = new LinkedHashSet<>(table.listNonCurrentChunkIds());
+        this.maxChangedCount = changedChunkIds.size() + MAX_QUEUED_COUNT;
+        this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
+        sendMessage(ReportMessage.newBuilder().setHello(service.describeServer()));
+        sendChanges();
+        scheduleSend();
+    }
+
+    boolean hasReceived() {
+        return hasReceived;
+    }
+
+    void queueChange(ChunkId chunkId) {
+        if (!isClosed) {
+            changedChunkIds.add(chunkId);
+            scheduleSend();
+        }
+    }
+
+    void queueFenceResult(FenceResult result) {
+        if (!isClosed) {
+            fenceResults.add(result);
+            scheduleSend();
+        }
+    }
+
+    void queueMessage(ReportMessage.Builder message) {
+        if (!isClosed) {
+            queuedMessages.add(message);
+            scheduleSend();
+        }
+    }
+
+    /** Replaces a heartbeat that is still queued. */
+    void queueHeartbeat(List<LeaseId> activeLeases) {
+        if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
+            close("it left " + MAX_UNANSWERED_HEARTBEAT_COUNT + " heartbeats unanswered");
+            return;
+        }
+        heartbeatLeases = activeLeases;
+        sendQueued();
+    }
+
+    /** Queues {@code term_accepted}, unless this connection already has for {@code term}. */
+    void acknowledgeTerm(LeaderTerm term) {
+        if (!term.equals(acknowledgedTerm)) {
+            acknowledgedTerm = term;
+            queueMessage(ReportMessage.newBuilder().setTermAccepted(term));
+        }
+    }
+
+    @Override
+    public void onMessage(ReportCommand command, ByteBuf payload) {
+        hasReceived = true;
+        unansweredHeartbeatCount = 0;
+        if (command.hasTerm()) {
+            service.commandProcessor.processCommand(this, command);
+        }
+        if (command.getPullSliceCount() != 0) {
+            pulledSliceCount += Integer.toUnsignedLong(command.getPullSliceCount());
+            sendQueued();
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        sendQueued();
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+        close(cause.getMessage());
+    }
+
+    private void scheduleSend() {
+        if (changedChunkIds.size() > maxChangedCount
+                || fenceResults.size() + queuedMessages.size() > MAX_QUEUED_COUNT) {
+            close("its report queue overflowed");
+        } else if (!isSendScheduled) {
+            isSendScheduled = true;
+            service.loop.schedule(BATCH_DELAY.toNanos(), () -> {
+                isSendScheduled = false;
+                sendQueued();
+            });
+        }
+    }
+
+    private void sendQueued() {
+        while (!isClosed && connection.isWritable()) {
+            if (!changedChunkIds.isEmpty()) {
+                sendChanges();
+            } else if (!queuedMessages.isEmpty()) {
+                sendMessage(queuedMessages.remove());
+            } else if (!fenceResults.isEmpty()) {
+                sendFenceResults();
+            } else if (heartbeatLeases != null) {
+                sendHeartbeat(heartbeatLeases);
+            } else if (pulledSliceCount > 0 && !isLastSliceSent) {
+                sendSlice();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void sendChanges() {
+        ReplicaChanges.Builder changes = ReplicaChanges.newBuilder();
+        while (!changedChunkIds.isEmpty() && changes.getReplicasCount() < MAX_ITEMS_PER_MESSAGE) {
+            changes.addReplicas(table.describeReplica(changedChunkIds.removeFirst()));
+        }
+        sendMessage(ReportMessage.newBuilder().setChanges(changes));
+    }
+
+    private void sendFenceResults() {
+        FenceResults.Builder results = FenceResults.newBuilder();
+        while (!fenceResults.isEmpty() && results.getResultsCount() < MAX_ITEMS_PER_MESSAGE) {
+            results.addResults(fenceResults.remove());
+        }
+        sendMessage(ReportMessage.newBuilder().setFenceResults(results));
+    }
+
+    private void sendHeartbeat(List<LeaseId> activeLeases) {
+        heartbeatLeases = null;
+        sendMessage(ReportMessage.newBuilder()
+                .setHeartbeat(ServerHeartbeat.newBuilder()
+                        .setUsage(service.describeUsage())
+                        .addAllActiveLeases(activeLeases)
+                        .setSealedDigest(table.getSealedDigest())));
+    }
+
+    private void sendSlice() {
+        pulledSliceCount--;
+        List<SealedReplica> replicas = table.listCurrentReplicas(lastSlicedChunkId, MAX_ITEMS_PER_MESSAGE);
+        isLastSliceSent = replicas.size() < MAX_ITEMS_PER_MESSAGE;
+        SealedSlice.Builder slice = SealedSlice.newBuilder().setIsLast(isLastSliceSent);
+        long previousFileId = 0;
+        for (SealedReplica replica : replicas) {
+            ChunkId chunkId = replica.getChunkId();
+            slice.addFileIdDeltas(chunkId.fileId() - previousFileId)
+                    .addChunkIndexes(chunkId.chunkIndex())
+                    .addVersions(replica.getVersion());
+            previousFileId = chunkId.fileId();
+            lastSlicedChunkId = chunkId;
+        }
+        sendMessage(ReportMessage.newBuilder().setSlice(slice));
+    }
+
+    private void sendMessage(ReportMessage.Builder message) {
+        connection.send(message.setSeenPosition(service.volumes.getState().seenPosition())
+                .build());
+    }
+
+    private void close(String reason) {
+        if (!isClosed) {
+            isClosed = true;
+            connection.close();
+            closeHandler.accept(reason);
+        }
+    }
+}

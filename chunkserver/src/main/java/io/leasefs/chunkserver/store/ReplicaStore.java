@@ -1,0 +1,29 @@
+package io.leasefs.chunkserver.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The replicas of one disk. A store keeps bytes durable and verifiable; which replica may exist, and when, is its
+ * caller's decision. It may therefore hold several replicas of one chunk, which are independent of each other.
+ *
+ * <p>The store and its replicas are confined to one event loop, on which every future completes, unless a method
+ * says otherwise. A future fails only with an {@link java.io.IOException}. The caller runs at most one operation
+ * that returns a future on a replica at a time; {@link UnsealedReplica#stopAppends} and reads are exempt.
+ */
+public interface ReplicaStore {
+    /**
+     * Returns the inventory, and must complete before any other call. Every unsealed replica in it is verified,
+     * durable and closed to appends. The packets of sealed replicas are not read.
+     */
+    CompletableFuture<List<StoredReplica>> loadReplicas();
+
+    /** Creates a durable empty replica that accepts appends. */
+    CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header);
+
+    /**
+     * Creates a temporary replica that accepts appends at background priority. {@link UnsealedReplica#sealReplica} or
+     * {@link UnsealedReplica#fenceReplica} installs it atomically; until then a restart discards it.
+     */
+    CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
+}

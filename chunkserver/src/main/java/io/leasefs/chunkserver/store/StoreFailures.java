@@ -1,0 +1,24 @@
+package io.leasefs.chunkserver.store;
+
+import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import java.io.IOException;
+
+/** Translates the exceptions of a store for the wire. */
+public final class StoreFailures {
+    private StoreFailures() {}
+
+    public static Failure createFailure(IOException error) {
+        if (error instanceof LeaseFsException typedError) {
+            return typedError.getFailure();
+        }
+        ErrorCode code = switch (error) {
+            case DiskFullException _ -> ErrorCode.NO_SPACE;
+            case DamagedReplicaException _ -> ErrorCode.CHECKSUM_MISMATCH;
+            default -> ErrorCode.IO_ERROR;
+        };
+        return LeaseFsException.createFailure(code, "%s", error.getMessage());
+    }
+}

@@ -1,0 +1,36 @@
+package io.leasefs.chunkserver.store;
+
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** A replica in a {@link ReplicaStore}. Any thread may call its getters and its two read methods. */
+public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
+    ReplicaStore getStore();
+
+    ChunkId getChunkId();
+
+    long getVersion();
+
+    /**
+     * Returns the offsets that {@link #readPackets} serves, and verifies any stored index. Blocks.
+     *
+     * @throws DamagedReplicaException if the index is damaged
+     */
+    Progress readExtent() throws IOException;
+
+    /**
+     * Returns consecutive verified packets, of which the first contains {@code offset}. They may cover only a prefix of
+     * the range, and fit in one message. Blocks. The caller releases the buffer.
+     *
+     * @throws DamagedReplicaException if the first packet is damaged or unreadable
+     * @throws io.leasefs.protocol.error.LeaseFsException with {@code REPLICA_UNAVAILABLE} if {@code offset} is
+     *     outside the durable or sealed extent
+     */
+    ByteBuf readPackets(long offset, int length) throws IOException;
+
+    /** Deletes the replica durably and frees its space. */
+    CompletableFuture<Void> deleteReplica();
+}

@@ -1,0 +1,38 @@
+package io.leasefs.chunkserver.store;
+
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+
+/** A gapless prefix of a chunk's packets. Every method that returns a future first stops the appends. */
+public non-sealed interface UnsealedReplica extends StoredReplica {
+    /** Returns the durable header. */
+    ReplicaHeader getHeader();
+
+    /** Returns the prefix that is durable and not known to be damaged. */
+    Progress getDurable();
+
+    /** Returns whether a write, a sync or a verification failed. A failed replica is never synced again. */
+    boolean isFailed();
+
+    /**
+     * Queues verified packets that continue the earlier ones, and takes ownership of one reference to {@code packets}.
+     * Packets that arrive during a sync share the next one. All calls on a replica pass the same listener.
+     */
+    void appendPackets(ByteBuf packets, AppendListener listener);
+
+    /** Refuses further appends. Completes, never exceptionally, once the queued ones are durable or have failed. */
+    CompletableFuture<Void> stopAppends();
+
+    /** Reads the packets back. If one is damaged, the replica fails and its durable prefix ends before that packet. */
+    CompletableFuture<Void> verifyPackets();
+
+    /** Durably takes {@code version}. Fails for a failed replica. */
+    CompletableFuture<Void> fenceReplica(long version);
+
+    /**
+     * Durably turns this replica into a sealed one, which replaces it. The durable prefix must cover the extent. Fails
+     * for a failed replica.
+     */
+    CompletableFuture<SealedReplica> sealReplica(long startOffset, long endOffset);
+}

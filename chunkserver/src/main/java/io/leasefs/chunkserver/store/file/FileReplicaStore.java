@@ -1,0 +1,139 @@
+package io.leasefs.chunkserver.store.file;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store with one file per replica. A flush costs one write and one fdatasync, and a chunk is contiguous on disk. Only
+ * a replica that is being appended to holds a file descriptor.
+ */
+public final class FileReplicaStore implements ReplicaStore {
+    private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStore.class);
+    private static final int INDEX_CACHE_BYTES = 16 << 20;
+
+    final EventLoop loop;
+    final AttachedDisk attachedDisk;
+    final Disk disk;
+    final ByteBufAllocator allocator;
+    final DirectorySyncer directorySyncer;
+
+    /** One permit per file that may stay open between appends. Nothing waits for a permit. */
+    final Semaphore openFilePermits;
+
+    /** The indexes of recently read sealed replicas, by serial number. */
+    final Cache<Long, PacketIndex> indexCache = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(INDEX_CACHE_BYTES)
+            .weigher((Long _, PacketIndex index) -> 256 + 2 * Long.BYTES * index.entryCount())
+            .build();
+
+    private long lastSerialNumber;
+
+    /** @param maxOpenFiles beyond this many, a replica opens and closes its file for each sync */
+    public FileReplicaStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, int maxOpenFiles) {
+        this.loop = loop;
+        this.allocator = allocator;
+        this.attachedDisk = attachedDisk;
+        this.disk = attachedDisk.disk();
+        this.directorySyncer = new DirectorySyncer(loop, attachedDisk);
+        this.openFilePermits = new Semaphore(maxOpenFiles);
+    }
+
+    /** Creates an empty store, and refuses a disk that holds replicas. Blocks. */
+    public static void formatStore(Disk disk) throws IOException {
+        disk.createDirectory(ReplicaFileName.DIRECTORY);
+        disk.syncDirectory("");
+        if (!disk.listDirectory(ReplicaFileName.DIRECTORY).isEmpty()) {
+            throw new IOException("cannot format " + disk.getName() + ": it holds replica files");
+        }
+    }
+
+    @Override
+    public CompletableFuture<List<StoredReplica>> loadReplicas() {
+        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, this::listReplicaFiles)
+                .thenCompose(fileNames -> {
+                    List<StoredReplica> replicas = new ArrayList<>(fileNames.size());
+                    List<CompletableFuture<Void>> scans = new ArrayList<>();
+                    for (ReplicaFileName fileName : fileNames) {
+                        lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
+                        if (fileName.kind().hasPipeline()) {
+                            scans.add(loadUnsealedReplica(fileName, replicas));
+                        } else {
+                            replicas.add(new SealedReplicaFile(this, fileName));
+                        }
+                    }
+                    return CompletableFuture.allOf(scans.toArray(CompletableFuture[]::new))
+                            .thenApply(_ -> replicas);
+                });
+    }
+
+    @Override
+    public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
+        return createFile(Kind.OPEN, header, attachedDisk.writeExecutor())
+                .thenCompose(replica -> directorySyncer.syncDirectory().thenApply(_ -> replica));
+    }
+
+    @Override
+    public CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header) {
+        return createFile(Kind.TEMPORARY, header, attachedDisk.backgroundExecutor());
+    }
+
+    /** Runs {@code change} at background priority, and then makes its effect on the directory durable. */
+    CompletableFuture<Void> changeDirectory(DiskTasks.Action change) {
+        return DiskTasks.submitAction(attachedDisk.backgroundExecutor(), loop, change)
+                .thenCompose(_ -> directorySyncer.syncDirectory());
+    }
+
+    private CompletableFuture<UnsealedReplica> createFile(Kind kind, ReplicaHeader header, Executor appendExecutor) {
+        var fileName = new ReplicaFileName(kind, ++lastSerialNumber, header);
+        return DiskTasks.submitTask(appendExecutor, loop, () -> {
+            disk.createFile(fileName.getPath()).close();
+            return new UnsealedReplicaFile(this, fileName, appendExecutor);
+        });
+    }
+
+    private List<ReplicaFileName> listReplicaFiles() throws IOException {
+        List<ReplicaFileName> fileNames = new ArrayList<>();
+        for (String name : disk.listDirectory(ReplicaFileName.DIRECTORY)) {
+            ReplicaFileName fileName = ReplicaFileName.parseName(name);
+            if (fileName == null) {
+                LOG.warn("Ignoring the unknown file {} on disk {}", name, disk.getName());
+            } else if (fileName.kind() == Kind.TEMPORARY) {
+                disk.deleteFile(fileName.getPath());
+            } else {
+                fileNames.add(fileName);
+            }
+        }
+        // The previous process may have ended between a rename and its sync.
+        disk.syncDirectory(ReplicaFileName.DIRECTORY);
+        return fileNames;
+    }
+
+    /** An unreadable replica is left out, because an empty one would claim that the chunk has no packets. */
+    private CompletableFuture<Void> loadUnsealedReplica(ReplicaFileName fileName, List<StoredReplica> replicas) {
+        var replica = new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor());
+        return replica.loadPackets().thenRun(() -> replicas.add(replica)).exceptionally(error -> {
+            IOException cause = DiskTasks.unwrapIoException(error);
+            LOG.error("Ignoring {} on disk {}: {}", fileName.getPath(), disk.getName(), cause.toString());
+            return null;
+        });
+    }
+}

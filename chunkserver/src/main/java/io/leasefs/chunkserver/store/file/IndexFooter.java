@@ -1,0 +1,105 @@
+package io.leasefs.chunkserver.store.file;
+
+import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.Progress;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Encodes the index at the end of a sealed replica file. The layout is in docs/formats/chunk-server-directory.md. */
+final class IndexFooter {
+    private static final int FORMAT_VERSION = 1;
+    private static final int ENTRY_BYTES = 16;
+    private static final int TRAILER_BYTES = 48;
+
+    /** The distance of the entry count from the end of the file. */
+    private static final int ENTRY_COUNT_DISTANCE = 12;
+
+    /** Holds the footer of a 64 MiB chunk, so that one read fetches it. */
+    private static final int FIRST_READ_BYTES = 36 << 10;
+
+    private IndexFooter() {}
+
+    static ByteBuffer encodeFooter(ChunkId chunkId, long version, PacketIndex index) {
+        ByteBuffer footer = ByteBuffer.allocate(index.entryCount() * ENTRY_BYTES + TRAILER_BYTES);
+        for (int entryIndex = 0; entryIndex < index.entryCount(); entryIndex++) {
+            footer.putLong(index.offsets()[entryIndex]).putLong(index.positions()[entryIndex]);
+        }
+        footer.putLong(chunkId.fileId()).putInt(chunkId.chunkIndex()).putLong(version);
+        footer.putLong(index.extent().getStartOffset()).putLong(index.extent().getEndOffset());
+        footer.putInt(index.entryCount()).putInt(FORMAT_VERSION);
+        return footer.putInt(computeChecksum(footer.duplicate().flip())).flip();
+    }
+
+    /** Reads and validates the footer. Every failure is a {@link DamagedReplicaException}. */
+    static PacketIndex readFooter(DiskFile file, ChunkId chunkId, long version) throws DamagedReplicaException {
+        try {
+            long fileBytes = file.getSize();
+            checkFooter(fileBytes >= TRAILER_BYTES, "is truncated");
+            ByteBuffer footer = readTail(file, fileBytes, (int) Math.min(fileBytes, FIRST_READ_BYTES));
+            int entryCount = footer.getInt(footer.limit() - ENTRY_COUNT_DISTANCE);
+            checkFooter(
+                    entryCount > 0 && entryCount <= fileBytes / PacketIndex.ENTRY_SPACING_BYTES + 1,
+                    "has an invalid entryCount");
+            int footerBytes = entryCount * ENTRY_BYTES + TRAILER_BYTES;
+            checkFooter(footerBytes < fileBytes, "is longer than the file");
+            footer = footerBytes <= footer.limit()
+                    ? footer.slice(footer.limit() - footerBytes, footerBytes)
+                    : readTail(file, fileBytes, footerBytes);
+            return decodeFooter(footer, entryCount, fileBytes - footerBytes, chunkId, version);
+        } catch (IOException e) {
+            throw new DamagedReplicaException("replica of chunk " + chunkId + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static PacketIndex decodeFooter(
+            ByteBuffer footer, int entryCount, long packetBytes, ChunkId chunkId, long version) throws IOException {
+        int checksumIndex = footer.limit() - Integer.BYTES;
+        checkFooter(
+                footer.getInt(checksumIndex) == computeChecksum(footer.slice(0, checksumIndex)), "fails its CRC32C");
+        checkFooter(footer.getInt(checksumIndex - Integer.BYTES) == FORMAT_VERSION, "has an unknown format version");
+        long[] offsets = new long[entryCount];
+        long[] positions = new long[entryCount];
+        for (int index = 0; index < entryCount; index++) {
+            offsets[index] = footer.getLong();
+            positions[index] = footer.getLong();
+            boolean isOrdered = index == 0
+                    ? offsets[0] >= 0 && positions[0] == 0
+                    : offsets[index] >= offsets[index - 1] && positions[index] > positions[index - 1];
+            checkFooter(isOrdered && positions[index] < packetBytes, "has an invalid entry");
+        }
+        checkFooter(
+                footer.getLong() == chunkId.fileId()
+                        && footer.getInt() == chunkId.chunkIndex()
+                        && footer.getLong() == version,
+                "belongs to another chunk or version");
+        Progress extent = Progress.newBuilder()
+                .setStartOffset(footer.getLong())
+                .setEndOffset(footer.getLong())
+                .build();
+        checkFooter(
+                offsets[0] <= extent.getStartOffset() && extent.getStartOffset() < extent.getEndOffset(),
+                "has an invalid extent");
+        return new PacketIndex(extent, packetBytes, entryCount, offsets, positions);
+    }
+
+    private static ByteBuffer readTail(DiskFile file, long fileBytes, int tailBytes) throws IOException {
+        ByteBuffer tail = ByteBuffer.allocate(tailBytes);
+        file.readBytes(tail, fileBytes - tailBytes);
+        return tail.clear();
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    private static void checkFooter(boolean isValid, String problem) throws IOException {
+        if (!isValid) {
+            throw new IOException("the index " + problem);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.leasefs.chunkserver.store.file;
+
+import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+
+/** Parses the packets of an open replica file. It trusts no byte that a checksum has not covered. Methods block. */
+record PacketFileReader(ByteBufAllocator allocator, DiskFile file, ChunkId chunkId) implements Closeable {
+    private static final int SCAN_BUFFER_BYTES = 1 << 20;
+
+    /** A missing file is damage. Other failures to open, such as too many open files, say nothing about the replica. */
+    static PacketFileReader openReader(FileReplicaStore store, String path, ChunkId chunkId) throws IOException {
+        try {
+            return new PacketFileReader(store.allocator, store.disk.openFile(path), chunkId);
+        } catch (NoSuchFileException e) {
+            throw new DamagedReplicaException("replica file " + path + " is missing", e);
+        }
+    }
+
+    /** Indexes the longest prefix of intact, consecutive packets within the first {@code limitBytes}. */
+    PacketIndex scanPackets(long limitBytes) throws IOException {
+        var builder = new PacketIndexBuilder();
+        boolean hasMore = limitBytes > 0;
+        while (hasMore) {
+            long remainingBytes = limitBytes - builder.getPacketBytes();
+            ByteBuf buffer = readBuffer(builder.getPacketBytes(), (int) Math.min(remainingBytes, SCAN_BUFFER_BYTES));
+            try {
+                int index = 0;
+                while (isIntact(buffer, index) && builder.addPacket(buffer, index)) {
+                    index += Packets.getPacketLength(buffer, index);
+                }
+                hasMore = index > 0 && remainingBytes > SCAN_BUFFER_BYTES;
+            } finally {
+                buffer.release();
+            }
+        }
+        return builder.buildIndex();
+    }
+
+    /** Implements {@link io.leasefs.chunkserver.store.StoredReplica#readPackets} with one read of the file. */
+    ByteBuf readPackets(PacketIndex packetIndex, long offset, int length) throws IOException {
+        long extentStart = packetIndex.extent().getStartOffset();
+        long extentEnd = packetIndex.extent().getEndOffset();
+        if (offset < extentStart || offset >= extentEnd) {
+            throw LeaseFsException.create(
+                    ErrorCode.REPLICA_UNAVAILABLE,
+                    "replica of chunk %s holds [%d, %d), which excludes offset %d",
+                    chunkId,
+                    extentStart,
+                    extentEnd,
+                    offset);
+        }
+        long endOffset = Math.min(offset + length, extentEnd);
+        long startPosition = packetIndex.findStartPosition(offset);
+        long rangeBytes = packetIndex.findEndPosition(endOffset) - startPosition;
+        ByteBuf buffer = readBuffer(startPosition, (int) Math.min(rangeBytes, Protocols.MAX_MESSAGE_PAYLOAD_BYTES));
+
+        int startIndex = findPacket(buffer, offset);
+        if (startIndex < 0) {
+            buffer.release();
+            throw new DamagedReplicaException(
+                    "replica of chunk %s has no intact packet at offset %d".formatted(chunkId, offset), null);
+        }
+        long nextOffset = Packets.getEndOffset(buffer, startIndex);
+        int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
+        while (nextOffset < endOffset
+                && isIntact(buffer, endIndex)
+                && Packets.getStartOffset(buffer, endIndex) == nextOffset) {
+            nextOffset = Packets.getEndOffset(buffer, endIndex);
+            endIndex += Packets.getPacketLength(buffer, endIndex);
+        }
+        return buffer.slice(startIndex, endIndex - startIndex);
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    /** Returns the index of the intact packet that contains {@code offset}, or -1. Skipped packets may be damaged. */
+    private int findPacket(ByteBuf buffer, long offset) {
+        for (int index = 0;
+                index + Packets.HEADER_BYTES <= buffer.writerIndex();
+                index += Packets.getPacketLength(buffer, index)) {
+            if (Packets.getStartOffset(buffer, index) <= offset
+                    && offset < Packets.getEndOffset(buffer, index)
+                    && isIntact(buffer, index)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private boolean isIntact(ByteBuf buffer, int index) {
+        if (index == buffer.writerIndex()) {
+            return false;
+        }
+        try {
+            Packets.verifyPacket(buffer, index, chunkId.fileId());
+            return true;
+        } catch (LeaseFsException _) {
+            return false;
+        }
+    }
+
+    private ByteBuf readBuffer(long position, int lengthBytes) throws DamagedReplicaException {
+        ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
+        try {
+            ByteBuffer target = buffer.nioBuffer(0, lengthBytes);
+            file.readBytes(target, position);
+            return buffer.writerIndex(lengthBytes - target.remaining());
+        } catch (IOException e) {
+            buffer.release();
+            throw new DamagedReplicaException(
+                    "replica of chunk %s is unreadable at position %d: %s".formatted(chunkId, position, e), e);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.leasefs.chunkserver.store.file;
+
+import com.google.common.base.Splitter;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.protocol.ChunkId;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a replica file, which is also the replica's header. A directory listing is therefore the inventory, and
+ * a creation or a fence writes no data block and needs only a directory sync, which many of them share.
+ *
+ * @param serialNumber is unique on the disk, so that two replicas of one chunk never share a name
+ */
+record ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
+    static final String DIRECTORY = "replicas";
+
+    /** The extension of the name. */
+    enum Kind {
+        TEMPORARY,
+        OPEN,
+        FENCED,
+        SEALED,
+        CORRUPT;
+
+        boolean hasPipeline() {
+            return this != SEALED && this != CORRUPT;
+        }
+    }
+
+    String getPath() {
+        String pipelineFields = kind.hasPipeline()
+                ? "_" + Long.toUnsignedString(header.attempt()) + "_" + Long.toHexString(header.pipelineId())
+                : "";
+        return DIRECTORY + "/" + Long.toUnsignedString(header.chunkId().fileId()) + "_"
+                + Integer.toUnsignedString(header.chunkId().chunkIndex()) + "_"
+                + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + "."
+                + kind.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns null unless {@code name} is exactly what {@link #getPath} produces within the directory. */
+    static @Nullable ReplicaFileName parseName(String name) {
+        int dotIndex = name.lastIndexOf('.');
+        if (dotIndex < 0) {
+            return null;
+        }
+        try {
+            Kind kind = Kind.valueOf(name.substring(dotIndex + 1).toUpperCase(Locale.ROOT));
+            List<String> fields = Splitter.on('_').splitToList(name.substring(0, dotIndex));
+            if (fields.size() != (kind.hasPipeline() ? 6 : 4)) {
+                return null;
+            }
+            var header = new ReplicaHeader(
+                    new ChunkId(Long.parseUnsignedLong(fields.get(0)), Integer.parseUnsignedInt(fields.get(1))),
+                    Long.parseUnsignedLong(fields.get(2)),
+                    kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(4)) : 0,
+                    kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(5), 16) : 0,
+                    kind == Kind.FENCED);
+            var fileName = new ReplicaFileName(kind, Long.parseLong(fields.get(3)), header);
+            return fileName.getPath().equals(DIRECTORY + "/" + name) ? fileName : null;
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.leasefs.chunkserver.store.file;
+
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** A file of packets and their index. A server holds one of these per sealed replica, so it has few fields. */
+final class SealedReplicaFile implements SealedReplica {
+    private final FileReplicaStore store;
+    private final ChunkId chunkId;
+    private final long version;
+    private final long serialNumber;
+    private volatile boolean isCorrupt;
+
+    /** Guarded by this object's monitor, which only disk tasks take, so that no open falls within a rename. */
+    private boolean hasCorruptName;
+
+    SealedReplicaFile(FileReplicaStore store, ReplicaFileName fileName) {
+        this.store = store;
+        this.chunkId = fileName.header().chunkId();
+        this.version = fileName.header().version();
+        this.serialNumber = fileName.serialNumber();
+        this.hasCorruptName = fileName.kind() == Kind.CORRUPT;
+        this.isCorrupt = hasCorruptName;
+    }
+
+    @Override
+    public ReplicaStore getStore() {
+        return store;
+    }
+
+    @Override
+    public ChunkId getChunkId() {
+        return chunkId;
+    }
+
+    @Override
+    public long getVersion() {
+        return version;
+    }
+
+    @Override
+    public boolean isCorrupt() {
+        return isCorrupt;
+    }
+
+    @Override
+    public Progress readExtent() throws IOException {
+        try (PacketFileReader reader = openReader()) {
+            return loadIndex(reader).extent();
+        }
+    }
+
+    @Override
+    public ByteBuf readPackets(long offset, int length) throws IOException {
+        try (PacketFileReader reader = openReader()) {
+            PacketIndex index = store.indexCache.getIfPresent(serialNumber);
+            return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> markCorrupt() {
+        isCorrupt = true;
+        return store.changeDirectory(this::renameToCorrupt);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteReplica() {
+        store.indexCache.invalidate(serialNumber);
+        return store.changeDirectory(() -> store.disk.deleteFile(getPath()));
+    }
+
+    private PacketIndex loadIndex(PacketFileReader reader) throws IOException {
+        PacketIndex index;
+        try {
+            index = IndexFooter.readFooter(reader.file(), chunkId, version);
+        } catch (DamagedReplicaException e) {
+            if (!isCorrupt) {
+                throw e;
+            }
+            // The packets may be intact, and may be the only ones left.
+            index = reader.scanPackets(reader.file().getSize());
+        }
+        store.indexCache.put(serialNumber, index);
+        return index;
+    }
+
+    private synchronized PacketFileReader openReader() throws IOException {
+        return PacketFileReader.openReader(store, getPath(), chunkId);
+    }
+
+    private synchronized void renameToCorrupt() throws IOException {
+        if (!hasCorruptName) {
+            store.disk.renameFile(formatPath(Kind.SEALED), formatPath(Kind.CORRUPT));
+            hasCorruptName = true;
+        }
+    }
+
+    private synchronized String getPath() {
+        return formatPath(hasCorruptName ? Kind.CORRUPT : Kind.SEALED);
+    }
+
+    private String formatPath(Kind kind) {
+        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(chunkId, version, 0, 0, false)).getPath();
+    }
+}

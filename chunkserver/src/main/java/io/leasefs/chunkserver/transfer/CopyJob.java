@@ -1,0 +1,228 @@
+package io.leasefs.chunkserver.transfer;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.AppendListener;
+import io.leasefs.chunkserver.store.PacketSequence;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.StoreFailures;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.volume.Volume;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.read.ReadListener;
+import io.leasefs.protocol.read.VerifiedPackets;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.CopyResult;
+import io.leasefs.protocol.wire.CopySource;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy: it alternates between a read from a source and an append to a temporary replica, and then installs that
+ * replica. It stays with one source until that fails, and fails when every source has failed at the same offset.
+ */
+final class CopyJob implements ReadListener, AppendListener {
+    final CopyReplica command;
+    final CompletableFuture<CopyResult> result = new CompletableFuture<>();
+
+    private final ReplicaCopier copier;
+    private final ChunkId chunkId;
+    private final Progress extent;
+    private final PacketSequence copiedPackets = new PacketSequence();
+    private @Nullable UnsealedReplica copy;
+    private long nextOffset;
+    private int sourceIndex;
+    private int failedSourceCount;
+    private boolean isInstalling;
+
+    CopyJob(ReplicaCopier copier, CopyReplica command) {
+        this.copier = copier;
+        this.command = command;
+        this.chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
+        this.extent = command.getExtent();
+        this.nextOffset = extent.getStartOffset();
+    }
+
+    void startCopy() {
+        long extentBytes = extent.getEndOffset() - extent.getStartOffset();
+        if (extent.getStartOffset() < 0
+                || extent.getEndOffset() < extent.getStartOffset()
+                || (extentBytes == 0 ? !isRecoveryCopy() : command.getSourcesCount() == 0)) {
+            failCopy(LeaseFsException.createFailure(
+                    ErrorCode.INVALID_ARGUMENT, "copy of chunk %s has an invalid extent or no source", chunkId));
+            return;
+        }
+        Volume volume;
+        try {
+            volume = copier.volumes.selectVolume(extentBytes);
+        } catch (LeaseFsException e) {
+            failCopy(e.getFailure());
+            return;
+        }
+        var header = new ReplicaHeader(chunkId, command.getVersion(), 0, command.getPipelineId(), false);
+        DiskTasks.handleResult(
+                copier.loop,
+                volume.getStore().createCopy(header),
+                replica -> {
+                    copy = replica;
+                    if (result.isDone()) {
+                        deleteCopy(replica);
+                    } else {
+                        continueCopy();
+                    }
+                },
+                error -> failOnVolume(volume, error));
+    }
+
+    void cancelCopy() {
+        if (!isInstalling) {
+            failCopy(LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "copy of chunk %s was cancelled", chunkId));
+        }
+    }
+
+    void failCopy(Failure failure) {
+        if (result.complete(createResult().setFailure(failure).build()) && copy != null) {
+            deleteCopy(copy);
+        }
+    }
+
+    @Override
+    public void onPackets(VerifiedPackets packets) {
+        if (result.isDone()) {
+            return;
+        }
+        ByteBuf buffer = packets.buffer();
+        int startIndex = buffer.readerIndex();
+        while (Packets.getEndOffset(buffer, startIndex) <= nextOffset) {
+            startIndex += Packets.getPacketLength(buffer, startIndex);
+        }
+        int endIndex = startIndex;
+        while (endIndex < buffer.writerIndex()
+                && nextOffset < extent.getEndOffset()
+                && copiedPackets.addPacket(buffer, endIndex)) {
+            nextOffset = Packets.getEndOffset(buffer, endIndex);
+            endIndex += Packets.getPacketLength(buffer, endIndex);
+        }
+        if (endIndex == startIndex) {
+            onFailure(LeaseFsException.createFailure(
+                    ErrorCode.CHECKSUM_MISMATCH, "no packet of chunk %s starts at offset %d", chunkId, nextOffset));
+            return;
+        }
+        failedSourceCount = 0;
+        appendPackets(buffer.retainedSlice(startIndex, endIndex - startIndex));
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        if (++failedSourceCount == command.getSourcesCount()) {
+            failCopy(failure.toBuilder()
+                    .setSuspectStorageId(
+                            command.getSources(sourceIndex).getEndpoint().getStorageId())
+                    .build());
+        } else {
+            sourceIndex = (sourceIndex + 1) % command.getSourcesCount();
+            readPackets();
+        }
+    }
+
+    @Override
+    public void onDurable(Progress durable) {
+        continueCopy();
+    }
+
+    @Override
+    public void onAppendFailure(IOException cause) {
+        failOnVolume(getVolume(), cause);
+    }
+
+    private void continueCopy() {
+        if (result.isDone()) {
+            return;
+        }
+        if (isRecoveryCopy()
+                && nextOffset == extent.getFlushPoint()
+                && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
+            appendFlushPacket();
+        } else if (nextOffset < extent.getEndOffset()) {
+            copier.rateLimiter.scheduleTransfer(getReadLength(), this::readPackets);
+        } else {
+            isInstalling = true;
+            DiskTasks.handleResult(
+                    copier.loop,
+                    copier.replicaManager.installCopy(getCopy(), extent),
+                    _ -> result.complete(createResult().build()),
+                    this::onAppendFailure);
+        }
+    }
+
+    private void readPackets() {
+        if (result.isDone()) {
+            return;
+        }
+        CopySource source = command.getSources(sourceIndex);
+        ReadRequest.Builder request = ReadRequest.newBuilder()
+                .setFileId(command.getFileId())
+                .setChunkIndex(command.getChunkIndex())
+                .setPipelineId(command.getPipelineId())
+                .setVersion(source.getVersion())
+                .setOffset(nextOffset)
+                .setLength(getReadLength());
+        copier.readPool.readPackets(source.getEndpoint().getAddress(), request, this);
+    }
+
+    /** A read omits empty packets at the ends of its range, and a later recovery needs the last flush point. */
+    private void appendFlushPacket() {
+        ByteBuf packet = copier.allocator.buffer(Packets.HEADER_BYTES).writerIndex(Packets.HEADER_BYTES);
+        Packets.setHeader(packet, 0, command.getFileId(), nextOffset, 0, true);
+        copiedPackets.addPacket(packet, 0);
+        appendPackets(packet);
+    }
+
+    private void appendPackets(ByteBuf packets) {
+        if (getVolume().chargeBytes(packets.readableBytes())) {
+            getCopy().appendPackets(packets, this);
+        } else {
+            packets.release();
+            failCopy(LeaseFsException.createFailure(
+                    ErrorCode.NO_SPACE, "disk %s is full", getVolume().getName()));
+        }
+    }
+
+    private void failOnVolume(Volume volume, IOException error) {
+        volume.reportError(error);
+        failCopy(StoreFailures.createFailure(error));
+    }
+
+    private void deleteCopy(UnsealedReplica replica) {
+        DiskTasks.handleResult(copier.loop, replica.deleteReplica(), _ -> {}, getVolume()::reportError);
+    }
+
+    private boolean isRecoveryCopy() {
+        return command.getPipelineId() != 0;
+    }
+
+    private int getReadLength() {
+        return (int) Math.min(extent.getEndOffset() - nextOffset, Protocols.MAX_READ_BYTES);
+    }
+
+    private UnsealedReplica getCopy() {
+        return Objects.requireNonNull(copy);
+    }
+
+    private Volume getVolume() {
+        return copier.volumes.getVolume(getCopy());
+    }
+
+    private CopyResult.Builder createResult() {
+        return CopyResult.newBuilder().setCopyId(command.getCopyId());
+    }
+}

@@ -1,0 +1,177 @@
+package io.leasefs.chunkserver.transfer;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.read.VerifiedPackets;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads replicas back to find damage: every sealed replica once per period, and any replica on request. It reads as a
+ * client would, so it never sees a packet that is still being written. Confined to the server's loop.
+ */
+public final class Scrubber {
+    private static final Duration MAX_TICK = Duration.ofSeconds(1);
+    private static final int MIN_TICKS_PER_PERIOD = 10;
+    private static final int MAX_REQUEST_COUNT = 4096;
+
+    /** Requested verifications are few, and someone is waiting for the result. */
+    private static final int REQUEST_RATE_FACTOR = 8;
+
+    private final EventLoop loop;
+    private final VolumeSet volumes;
+    private final ReplicaTable table;
+    private final ReplicaManager replicaManager;
+    private final long periodNanos;
+    private final long tickNanos;
+    private final RateLimiter scrubLimiter;
+    private final RateLimiter requestLimiter;
+    private final SequencedSet<ChunkId> requestedChunkIds = new LinkedHashSet<>();
+    private @Nullable ChunkId previousChunkId;
+    private double dueReplicaCount;
+    private boolean isScrubbing;
+
+    public Scrubber(
+            EventLoop loop,
+            VolumeSet volumes,
+            ReplicaTable table,
+            ReplicaManager replicaManager,
+            Duration period,
+            long bytesPerSecond) {
+        this.loop = loop;
+        this.volumes = volumes;
+        this.table = table;
+        this.replicaManager = replicaManager;
+        this.periodNanos = period.toNanos();
+        this.tickNanos = Math.min(MAX_TICK.toNanos(), periodNanos / MIN_TICKS_PER_PERIOD);
+        this.scrubLimiter = new RateLimiter(loop, bytesPerSecond);
+        this.requestLimiter = new RateLimiter(loop, bytesPerSecond * REQUEST_RATE_FACTOR);
+    }
+
+    /** Starts at a random replica, so that frequent restarts do not leave the last ones unverified. */
+    public void start() {
+        int skippedCount = loop.getRandom().nextInt(table.getReplicaCount() + 1);
+        List<SealedReplica> skippedReplicas = table.listCurrentReplicas(null, skippedCount);
+        previousChunkId =
+                skippedReplicas.isEmpty() ? null : skippedReplicas.getLast().getChunkId();
+        handleTick();
+    }
+
+    /** Queues a verification of the chunk's replica, unless one is queued or the queue is full. */
+    public void requestVerification(ChunkId chunkId) {
+        if (requestedChunkIds.size() < MAX_REQUEST_COUNT
+                && requestedChunkIds.add(chunkId)
+                && requestedChunkIds.size() == 1) {
+            verifyFirstRequest();
+        }
+    }
+
+    private void verifyFirstRequest() {
+        while (!requestedChunkIds.isEmpty()) {
+            StoredReplica replica = table.findReplica(requestedChunkIds.getFirst());
+            if (replica != null) {
+                new Verification(replica, requestLimiter, () -> {
+                            requestedChunkIds.removeFirst();
+                            verifyFirstRequest();
+                        })
+                        .readExtent();
+                return;
+            }
+            requestedChunkIds.removeFirst();
+        }
+    }
+
+    private void handleTick() {
+        loop.schedule(tickNanos, this::handleTick);
+        int replicaCount = table.getReplicaCount();
+        dueReplicaCount = Math.min(dueReplicaCount + (double) replicaCount * tickNanos / periodNanos, replicaCount);
+        scrubNextReplica();
+    }
+
+    private void scrubNextReplica() {
+        if (isScrubbing || dueReplicaCount < 1) {
+            return;
+        }
+        List<SealedReplica> replicas = table.listCurrentReplicas(previousChunkId, 1);
+        if (replicas.isEmpty()) {
+            previousChunkId = null;
+            return;
+        }
+        dueReplicaCount--;
+        isScrubbing = true;
+        previousChunkId = replicas.getFirst().getChunkId();
+        new Verification(replicas.getFirst(), scrubLimiter, () -> {
+                    isScrubbing = false;
+                    scrubNextReplica();
+                })
+                .readExtent();
+    }
+
+    /** Reads one replica from start to end, one disk task at a time. */
+    private final class Verification {
+        private final StoredReplica replica;
+        private final RateLimiter limiter;
+        private final Runnable completionHandler;
+
+        Verification(StoredReplica replica, RateLimiter limiter, Runnable completionHandler) {
+            this.replica = replica;
+            this.limiter = limiter;
+            this.completionHandler = completionHandler;
+        }
+
+        void readExtent() {
+            runTask(replica::readExtent, extent -> verifyRange(extent.getStartOffset(), extent.getEndOffset()));
+        }
+
+        private void verifyRange(long offset, long endOffset) {
+            if (offset >= endOffset) {
+                completionHandler.run();
+                return;
+            }
+            int length = (int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES);
+            limiter.scheduleTransfer(
+                    length,
+                    () -> runTask(() -> readPackets(offset, length), nextOffset -> verifyRange(nextOffset, endOffset)));
+        }
+
+        /** Returns the offset after the intact packets. */
+        private long readPackets(long offset, int length) throws IOException {
+            ByteBuf packets = replica.readPackets(offset, length);
+            try {
+                return VerifiedPackets.verifyPackets(
+                                packets, replica.getChunkId().fileId(), offset)
+                        .endOffset();
+            } finally {
+                packets.release();
+            }
+        }
+
+        private <T> void runTask(DiskTasks.Task<T> task, Consumer<T> resultHandler) {
+            DiskTasks.handleResult(
+                    loop,
+                    DiskTasks.submitTask(
+                            volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(), loop, task),
+                    resultHandler,
+                    error -> {
+                        if (error instanceof DamagedReplicaException) {
+                            replicaManager.reportDamage(replica, error);
+                        }
+                        completionHandler.run();
+                    });
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.leasefs.chunkserver.volume;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a {@link ServerState} in two checksummed slots of one file. An update overwrites one slot at a time, so it
+ * needs no free space, and a torn write or a damaged block leaves the other slot. Methods block.
+ */
+final class StateFile {
+    private static final String PATH = "state";
+    private static final String TEMPORARY_PATH = "state.temporary";
+    private static final int FORMAT_VERSION = 1;
+    private static final int SLOT_BYTES = 4096;
+    private static final int MAX_CLUSTER_ID_BYTES = 255;
+
+    private StateFile() {}
+
+    static void createFile(Disk disk, ServerState state) throws IOException {
+        try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
+            file.writeBytes(0, encodeSlot(state), encodeSlot(state));
+            file.sync();
+        }
+        disk.renameFile(TEMPORARY_PATH, PATH);
+        disk.syncDirectory("");
+    }
+
+    /** @throws NoSuchFileException if the disk is not formatted */
+    static ServerState readState(Disk disk) throws IOException {
+        try (DiskFile file = disk.openFile(PATH)) {
+            ServerState first = readSlot(file, 0);
+            ServerState second = readSlot(file, 1);
+            if (first != null && second != null) {
+                return first.advanceTo(second.acceptedTerm(), second.seenPosition());
+            }
+            if (first == null && second == null) {
+                throw new IOException("the state file on disk " + disk.getName() + " is damaged");
+            }
+            return Objects.requireNonNullElse(first, second);
+        }
+    }
+
+    static void writeState(Disk disk, ServerState state) throws IOException {
+        try (DiskFile file = disk.openFile(PATH)) {
+            // The only intact slot must be written last.
+            int firstSlotIndex = readSlot(file, 1) == null ? 1 : 0;
+            for (int slotIndex : new int[] {firstSlotIndex, 1 - firstSlotIndex}) {
+                file.writeBytes((long) slotIndex * SLOT_BYTES, encodeSlot(state));
+                file.sync();
+            }
+        }
+    }
+
+    private static ByteBuffer encodeSlot(ServerState state) throws IOException {
+        byte[] clusterId = state.clusterId().getBytes(UTF_8);
+        if (clusterId.length > MAX_CLUSTER_ID_BYTES) {
+            throw new IOException("the cluster id is longer than " + MAX_CLUSTER_ID_BYTES + " bytes");
+        }
+        ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).position(Integer.BYTES);
+        slot.putInt(FORMAT_VERSION).putLong(state.storageId());
+        slot.putInt(state.acceptedTerm().getGeneration())
+                .putLong(state.acceptedTerm().getTerm());
+        slot.putInt(state.seenPosition().getGeneration())
+                .putLong(state.seenPosition().getIndex());
+        slot.put((byte) clusterId.length).put(clusterId);
+        return slot.putInt(0, computeChecksum(slot)).clear();
+    }
+
+    /** Returns null if the slot is damaged. */
+    private static @Nullable ServerState readSlot(DiskFile file, int slotIndex) throws IOException {
+        ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES);
+        file.readBytes(slot, (long) slotIndex * SLOT_BYTES);
+        if (slot.clear().getInt() != computeChecksum(slot)) {
+            return null;
+        }
+        int formatVersion = slot.getInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IOException(
+                    "the state file has format version %d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        }
+        long storageId = slot.getLong();
+        LeaderTerm term = LeaderTerm.newBuilder()
+                .setGeneration(slot.getInt())
+                .setTerm(slot.getLong())
+                .build();
+        LogPosition position = LogPosition.newBuilder()
+                .setGeneration(slot.getInt())
+                .setIndex(slot.getLong())
+                .build();
+        byte[] clusterId = new byte[Byte.toUnsignedInt(slot.get())];
+        slot.get(clusterId);
+        return new ServerState(new String(clusterId, UTF_8), storageId, term, position);
+    }
+
+    private static int computeChecksum(ByteBuffer slot) {
+        var checksum = new CRC32C();
+        checksum.update(slot.slice(Integer.BYTES, SLOT_BYTES - Integer.BYTES));
+        return (int) checksum.getValue();
+    }
+}
