@@ -164,6 +164,11 @@ public final class LeaseFsInputStream extends InputStream {
         if (block != null) {
             block.completeExceptionally(AsyncReader.createClosedError());
         }
+        releaseBuffers();
+    }
+
+    /** Frees the read-ahead buffers, after any sequential read in progress. The stream stays usable. */
+    public void releaseBuffers() {
         cursorLock.lock();
         try {
             cursor.close();

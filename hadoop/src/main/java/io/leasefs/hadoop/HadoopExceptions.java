@@ -1,0 +1,38 @@
+package io.leasefs.hadoop;
+
+import io.leasefs.protocol.error.LeaseFsException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+
+/** Translates the client's error codes to the exception types, and the message prefixes, that HDFS uses. */
+final class HadoopExceptions {
+    private HadoopExceptions() {}
+
+    /** Translates the failure of an operation on an existing {@code path}. */
+    static IOException translateException(LeaseFsException error, Path path) {
+        return switch (error.getCode()) {
+            case NOT_FOUND -> new FileNotFoundException("File does not exist: " + path);
+            case IS_DIRECTORY -> createNotFileException(path);
+            case DIRECTORY_NOT_EMPTY -> new PathIsNotEmptyDirectoryException(path.toString());
+            default -> translateCreationException(error);
+        };
+    }
+
+    /** Translates the failure of a create, mkdir or rename, whose message names the offending path. */
+    static IOException translateCreationException(LeaseFsException error) {
+        return switch (error.getCode()) {
+            case NOT_FOUND -> new FileNotFoundException(error.getMessage());
+            case ALREADY_EXISTS, IS_DIRECTORY -> new FileAlreadyExistsException(error.getMessage());
+            case NOT_DIRECTORY -> new ParentNotDirectoryException(error.getMessage());
+            default -> error;
+        };
+    }
+
+    static FileNotFoundException createNotFileException(Path path) {
+        return new FileNotFoundException("Path is not a file: " + path);
+    }
+}
