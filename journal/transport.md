@@ -54,5 +54,5 @@ and verify nothing.
 - A lone control round trip takes three times as long as a data one. It wakes four threads instead of two.
 - 18,000 control connections held 163 MB of server heap, about 9 KB each. 36,000 were not tried: the limit on
   open files was 20,000 per process.
-- A JVM that makes one control round trip and exits takes 0.9 s (0.6 s on the data plane), without class data
-  sharing for the application's classes.
+- A new JVM's first control round trip ends 0.77 to 0.94 s after `main` starts (three runs, C1 only). The time is
+  spread evenly over loading 3,200 classes. With an AOT cache (`-XX:AOTCache`) it is 0.24 to 0.27 s.

@@ -134,15 +134,18 @@ final class ControlPlane implements AutoCloseable {
             closingServer = server;
             closingGroup = ioGroup;
         }
+        long timeoutSeconds = NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS;
         try {
             if (closingServer != null) {
-                closingServer.shutdownNow().awaitTermination(NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                closingServer.shutdownNow().awaitTermination(timeoutSeconds, TimeUnit.SECONDS);
             }
         } catch (InterruptedException error) {
             Thread.currentThread().interrupt();
         }
         if (closingGroup != null) {
-            closingGroup.shutdownGracefully(0, NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            closingGroup
+                    .shutdownGracefully(0, timeoutSeconds, TimeUnit.SECONDS)
+                    .awaitUninterruptibly(timeoutSeconds, TimeUnit.SECONDS);
         }
     }
 

@@ -6,6 +6,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.leasefs.protocol.wire.ErrorCode;
+import java.util.concurrent.RejectedExecutionException;
 
 /** The accepting end of a control connection. */
 final class ControlServerConnection<Q extends Message, R extends Message> extends ControlConnection<R, Q> {
@@ -33,12 +34,12 @@ final class ControlServerConnection<Q extends Message, R extends Message> extend
 
     @Override
     void sendBatch(byte[] batch) {
-        call.sendMessage(batch);
+        runCallOperation(() -> call.sendMessage(batch));
     }
 
     @Override
     void requestBatches(int batchCount) {
-        call.request(batchCount);
+        runCallOperation(() -> call.request(batchCount));
     }
 
     @Override
@@ -48,7 +49,16 @@ final class ControlServerConnection<Q extends Message, R extends Message> extend
 
     @Override
     void closeTransport() {
-        call.close(Status.OK, new Metadata());
+        runCallOperation(() -> call.close(Status.OK, new Metadata()));
+    }
+
+    /** The loop may still use the call after {@link SocketNetwork#close} has ended gRPC's threads. */
+    private void runCallOperation(Runnable operation) {
+        try {
+            operation.run();
+        } catch (RejectedExecutionException error) {
+            receiveClose(ErrorCode.UNAVAILABLE, "the network is closed");
+        }
     }
 
     private final class CallEvents extends ServerCall.Listener<byte[]> {

@@ -18,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -145,6 +146,20 @@ final class ConnectionTest {
         fixture.connectClient().sendMessage(createMessage(7, 0));
         assertThat(takeElement(takeElement(fixture.acceptedEndpoints).messages).message())
                 .isEqualTo(createMessage(7, 0));
+    }
+
+    @Test
+    void dropsSendsOfLoopThatWasBusyWhileNetworkClosed() throws Exception {
+        fixture.connectClient();
+        Endpoint server = takeElement(fixture.acceptedEndpoints);
+        var loopRelease = new CompletableFuture<Void>();
+        server.loop.execute(() -> {
+            loopRelease.join();
+            server.connection.send(createMessage(0, 0));
+        });
+        fixture.serverNetwork.close();
+        loopRelease.complete(null);
+        assertThat(takeElement(server.closeCauses).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     @Test
