@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -134,14 +136,18 @@ final class TestGroup implements AutoCloseable {
             if (member.isRunning()) {
                 waitUntil("a read succeeds on " + member.address, () -> {
                     Optional<List<String>> entries = member.readEntries().join();
-                    entries.ifPresent(
-                            list -> assertThat(list).doesNotHaveDuplicates().containsSubsequence(acknowledgedEntries));
+                    entries.ifPresent(this::assertAcknowledgedEntries);
                     return entries.isPresent();
                 });
                 waitUntil("the refill ends", () -> !Files.exists(member.directory.resolve("raft/incomplete")));
                 assertThat(member.fatalError).isNull();
             }
         }
+    }
+
+    private void assertAcknowledgedEntries(List<String> entries) {
+        Set<String> acknowledged = new HashSet<>(acknowledgedEntries);
+        assertThat(entries.stream().filter(acknowledged::contains).toList()).isEqualTo(acknowledgedEntries);
     }
 
     void assertNoElection() {

@@ -101,10 +101,17 @@ final class TestMember implements StorageDevice {
         return loopPool.getLoops().getFirst();
     }
 
+    /** Proposes {@code entry} without waiting, and returns the holder of its failure. */
+    AtomicReference<Failure> submitEntry(long term, String entry) {
+        var failure = new AtomicReference<Failure>();
+        RaftEditLog runningLog = log;
+        getLoop().execute(() -> runningLog.appendEntry(term, ByteString.copyFromUtf8(entry), failure::set));
+        return failure;
+    }
+
     /** Returns null once this member has applied {@code entry}, or else the failure. */
     Failure proposeEntry(long term, String entry) {
-        var failure = new AtomicReference<Failure>();
-        getLoop().execute(() -> log.appendEntry(term, ByteString.copyFromUtf8(entry), failure::set));
+        AtomicReference<Failure> failure = submitEntry(term, entry);
         waitUntil("the proposal ends", () -> failure.get() != null || stateMachine.entries.contains(entry));
         return failure.get();
     }
