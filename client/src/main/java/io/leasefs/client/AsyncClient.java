@@ -7,6 +7,7 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
@@ -14,6 +15,7 @@ import io.leasefs.client.write.WriterGroup;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -131,9 +133,8 @@ public final class AsyncClient {
                 validPath -> metadata.callLeader(MetadataRequest.newBuilder().setStatPath(validPath))
                         .thenApply(MetadataResponse::getStatus)
                         .thenCompose(inode -> inode.getIsOpen()
-                                ? pickReaderGroup().resolveStatus(inode.getInodeId(), config.operationTimeout())
-                                : CompletableFuture.completedFuture(inode))
-                        .thenApply(inode -> FileStatus.fromInode(validPath, inode, false)));
+                                ? resolveOpenFile(validPath, inode.getInodeId())
+                                : CompletableFuture.completedFuture(FileStatus.fromInode(validPath, inode, false))));
     }
 
     public CompletableFuture<ListingPage> listDirectoryPage(
@@ -278,6 +279,16 @@ public final class AsyncClient {
                 path,
                 validPath -> metadata.applyEdit(EditRequest.newBuilder().setRecoverPath(validPath))
                         .thenApply(outcome -> outcome.result().getRecovery()));
+    }
+
+    /** If the file is deleted meanwhile, another may have replaced it atomically, so the path is looked up again. */
+    private CompletableFuture<FileStatus> resolveOpenFile(String path, long fileId) {
+        return pickReaderGroup()
+                .resolveStatus(fileId, config.operationTimeout())
+                .thenApply(inode -> FileStatus.fromInode(path, inode, false))
+                .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
+                        ? getStatus(path)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<ListingPage> resolveEntries(String path, DirectoryPage page) {

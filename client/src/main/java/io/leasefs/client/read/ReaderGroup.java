@@ -5,6 +5,7 @@ import io.leasefs.client.runtime.AdaptiveTimeout;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
@@ -40,9 +41,9 @@ public final class ReaderGroup {
 
     /** Returns a reader that knows the file's visible length. Any thread may call it. */
     public CompletableFuture<AsyncReader> openReader(String path) {
-        return loop.submit(result -> {
+        ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
+        CompletableFuture<AsyncReader> attempt = loop.submit(result -> {
             var layout = new FileLayout();
-            ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
             FileObserver.observeUntil(
                     this,
                     layout,
@@ -53,6 +54,13 @@ public final class ReaderGroup {
                             ? new AsyncReader(this, observation.status().getInodeId(), layout)
                             : null);
         });
+        // The first list pins the file id. If that file is then deleted, another may have replaced it atomically.
+        CompletableFuture<AsyncReader> reader =
+                attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
+                        ? openReader(path)
+                        : CompletableFuture.failedFuture(error));
+        reader.whenComplete((ignored, error) -> attempt.cancel(false));
+        return reader;
     }
 
     /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
