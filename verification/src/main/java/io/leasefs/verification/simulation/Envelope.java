@@ -3,6 +3,12 @@ package io.leasefs.verification.simulation;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
 import java.util.function.Predicate;
 
 /** A message in transit, as observers and rules of a {@link SimulatedNetwork} see it. */
@@ -14,14 +20,36 @@ public record Envelope(
         return envelope -> type.isInstance(envelope.message) && condition.test(type.cast(envelope.message));
     }
 
+    /** Returns whether the message carries nothing but a sign of life. */
+    boolean isHeartbeat() {
+        return switch (message) {
+            case PipelineRequest request -> request.hasHeartbeat();
+            case PipelineResponse response -> response.hasHeartbeat();
+            case MetadataRequest request -> request.hasPing();
+            case MetadataResponse response -> response.getBodyCase() == MetadataResponse.BodyCase.BODY_NOT_SET;
+            case ReportMessage report -> report.hasHeartbeat();
+            case ReportCommand command ->
+                command.toBuilder().clearTerm().clearPosition().build().getSerializedSize() == 0;
+            default -> false;
+        };
+    }
+
+    static String formatMessage(Message message) {
+        return "{"
+                + TextFormat.printer()
+                        .emittingSingleLine(true)
+                        .printToString(message)
+                        .strip() + "}";
+    }
+
     @Override
     public String toString() {
-        return "%s -> %s %s {%s}%s"
+        return "%s -> %s %s %s%s"
                 .formatted(
                         source,
                         destination,
                         protocol.name(),
-                        TextFormat.printer().emittingSingleLine(true).printToString(message),
+                        formatMessage(message),
                         payloadLength == 0 ? "" : " + " + payloadLength + " bytes");
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.verification.simulation;
 import com.google.errorprone.annotations.FormatMethod;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -49,6 +50,10 @@ public final class Scheduler {
     /** Draws a value between two positive bounds, with every order of magnitude equally likely. */
     public long drawLogUniform(long minimum, long maximum) {
         return (long) (minimum * StrictMath.pow((double) maximum / minimum, random.nextDouble()));
+    }
+
+    public <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
     }
 
     /** Schedules a task that belongs to no process, so that no crash or pause affects it. */

@@ -111,9 +111,11 @@ final class SimulatedConnection implements Connection<Message> {
                     "%s sent a %s message of %d bytes with a payload of %d bytes"
                             .formatted(host, protocol.name(), message.getSerializedSize(), bytes.length));
         }
-        if (process != null && !isOutputClosed) {
+        if (process != null) {
             var envelope = new Envelope(protocol, host, peer.host, message, bytes.length);
-            queueFrame(new Frame(FrameType.MESSAGE, envelope, bytes));
+            if (!isOutputClosed) {
+                queueFrame(new Frame(FrameType.MESSAGE, envelope, bytes));
+            }
             network.notifySend(envelope);
         }
     }
@@ -286,7 +288,7 @@ final class SimulatedConnection implements Connection<Message> {
             scheduler.writeTrace("FAULT flip payload bit %d of the next message", bitIndex);
         }
         if (scheduler.isTracing()) {
-            scheduler.writeTrace("MESSAGE %s", envelope);
+            scheduler.writeTrace("%s %s", envelope.isHeartbeat() ? "HEARTBEAT" : "MESSAGE", envelope);
         }
         network.notifyDelivery(envelope);
         if (listener == null) {

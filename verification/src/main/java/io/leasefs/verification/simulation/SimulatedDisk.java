@@ -119,12 +119,18 @@ public final class SimulatedDisk {
         this.isFailed = isFailed;
     }
 
+    /** Ends a stall, a full state and pending sync failures. */
+    public void clearTransientFaults() {
+        stallEndNanos = 0;
+        failingSyncCount = 0;
+        isFull = false;
+    }
+
     /** Replaces the disk with a blank, working one. Its process must not be alive. */
     public void wipeDisk() {
         scheduler.writeTrace("FAULT wipe disk %s", name);
         root = new SimulatedDirectory();
         isFailed = false;
-        failingSyncCount = 0;
         usedBytes = 0;
     }
 

@@ -120,7 +120,7 @@ public final class SimulatedNetwork {
         return addRule(MessageRule.Action.CORRUPT, predicate.and(envelope -> envelope.payloadLength() > 0));
     }
 
-    /** Calls {@code observer} after each message was queued. It may inject faults, also into the sender. */
+    /** Calls {@code observer} after each send, also into a connection that was reset. It may inject faults. */
     public void observeSends(Consumer<Envelope> observer) {
         sendObservers.add(observer);
     }
@@ -163,8 +163,16 @@ public final class SimulatedNetwork {
     }
 
     void notifySend(Envelope envelope) {
-        for (int index = 0; index < sendObservers.size(); index++) {
-            sendObservers.get(index).accept(envelope);
+        try {
+            for (int index = 0; index < sendObservers.size(); index++) {
+                sendObservers.get(index).accept(envelope);
+            }
+        } catch (AssertionError | RuntimeException error) {
+            // The sender may be running in a stage of a future, which would swallow the error.
+            scheduler.schedule(0, () -> {
+                throw error;
+            });
+            throw error;
         }
     }
 

@@ -1,0 +1,239 @@
+package io.leasefs.verification.simulation;
+
+import io.leasefs.verification.simulation.SimulatedLogMember.StoredState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Applies one fault to one node, within the {@link FaultBudget}, and ends it after a given time. */
+final class FaultInjector {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final FaultBudget budget;
+    private final RunStatistics statistics;
+    private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+    private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
+    private final Map<SimulatedLogMember, StoredState> logSnapshots = new HashMap<>();
+
+    FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
+        this.cluster = cluster;
+        this.statistics = statistics;
+        scheduler = cluster.getScheduler();
+        network = cluster.getNetwork();
+        budget = new FaultBudget(cluster);
+    }
+
+    /** Saves the state to which a later rollback returns {@code node}. */
+    void takeSnapshot(SimulatedNode node) {
+        if (node instanceof SimulatedChunkServer server) {
+            server.getDisks().forEach(disk -> diskSnapshots.put(disk, disk.takeSnapshot()));
+        } else if (node instanceof SimulatedMetadataServer server) {
+            logSnapshots.put(server.getLogMember(), server.getLogMember().getStoredState());
+        }
+    }
+
+    void injectFault(FaultKind kind, SimulatedNode node, Duration duration) {
+        Runnable repair = startFault(kind, node, duration);
+        // The wrapper has its own identity, so equal repairs of overlapping faults stay distinct.
+        Runnable pendingRepair = () -> repair.run();
+        pendingRepairs.add(pendingRepair);
+        scheduler.schedule(duration.toNanos(), () -> {
+            if (pendingRepairs.remove(pendingRepair)) {
+                pendingRepair.run();
+            }
+        });
+        statistics.countEvent("fault " + kind);
+    }
+
+    /** Ends every fault, replaces failed disks and starts every node that is down. */
+    void repairAll() {
+        var repairs = List.copyOf(pendingRepairs);
+        pendingRepairs.clear();
+        repairs.forEach(Runnable::run);
+        cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+    }
+
+    /** Returns the action that ends the fault. */
+    private Runnable startFault(FaultKind kind, SimulatedNode node, Duration duration) {
+        return switch (kind) {
+            case CRASH -> {
+                node.crashProcess();
+                yield node::startProcess;
+            }
+            case POWER_LOSS -> {
+                node.cutPower();
+                yield node::startProcess;
+            }
+            case CORRELATED_POWER_LOSS -> {
+                for (SimulatedNode server : drawCorrelatedServers((SimulatedChunkServer) node)) {
+                    injectFault(FaultKind.POWER_LOSS, server, drawFraction(duration));
+                }
+                yield () -> {};
+            }
+            case PAUSE -> {
+                node.pauseProcess();
+                yield node::resumeProcess;
+            }
+            case PARTITION, ONE_WAY_PARTITION -> partitionNode(node, kind == FaultKind.PARTITION)::removePartition;
+            case CONNECTION_RESET -> {
+                drawPeers(node).forEach(peer -> network.resetConnections(node.getHost(), peer));
+                yield () -> {};
+            }
+            case WALL_CLOCK_JUMP -> {
+                node.getHost()
+                        .shiftWallClock(Duration.ofSeconds(scheduler.getRandom().nextInt(-86_400, 86_400)));
+                yield () -> {};
+            }
+            case MESSAGE_STALLS -> {
+                network.setStalls(0.02, Duration.ofSeconds(2));
+                yield () -> network.setStalls(0, Duration.ZERO);
+            }
+            case PAYLOAD_BIT_FLIPS -> {
+                network.setBitFlipProbability(0.05);
+                yield () -> network.setBitFlipProbability(0);
+            }
+            case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
+            case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_WIPE, DISK_ROLLBACK ->
+                damageDisk(kind, (SimulatedChunkServer) node);
+            case ELECTION, LOG_ISOLATION, APPLY_STALL, PROPOSAL_LOSS, LOG_FULL, LOG_ROLLBACK ->
+                disturbLog(kind, (SimulatedMetadataServer) node, duration);
+        };
+    }
+
+    private Runnable degradeDisk(FaultKind kind, SimulatedChunkServer server, Duration duration) {
+        SimulatedDisk disk = scheduler.drawElement(server.getDisks());
+        if (kind == FaultKind.DISK_STALL) {
+            disk.stallFor(duration);
+            return () -> {};
+        }
+        disk.setFull(true);
+        return () -> disk.setFull(false);
+    }
+
+    private Runnable damageDisk(FaultKind kind, SimulatedChunkServer server) {
+        if (!budget.tryDamageServer(server)) {
+            statistics.countEvent("faults refused by the budget");
+            return () -> {};
+        }
+        SimulatedDisk disk = scheduler.drawElement(server.getDisks());
+        switch (kind) {
+            case FAILED_SYNC -> disk.failNextSyncs(1 + scheduler.getRandom().nextInt(2));
+            case BIT_ROT -> flipReplicaBits(disk);
+            case DISK_FAILURE -> disk.setFailed(true);
+            case DISK_WIPE -> replaceDisks(server, scheduler.drawChance(0.7) ? server.getDisks() : List.of(disk));
+            default -> rollBackDisks(server);
+        }
+        return () -> {
+            if (disk.isFailed()) {
+                replaceDisks(server, List.of(disk));
+            }
+            server.startProcess();
+        };
+    }
+
+    private void flipReplicaBits(SimulatedDisk disk) {
+        double probability = scheduler.getRandom().nextDouble();
+        disk.listFileSizes().forEach((path, size) -> {
+            if (path.startsWith(SimulatedChunkServer.REPLICA_DIRECTORY)
+                    && size > 0
+                    && scheduler.drawChance(probability)) {
+                disk.flipBit(path, scheduler.getRandom().nextInt(size));
+            }
+        });
+    }
+
+    private void replaceDisks(SimulatedChunkServer server, List<SimulatedDisk> disks) {
+        server.replaceDisks(disks);
+        takeSnapshot(server);
+    }
+
+    private void rollBackDisks(SimulatedChunkServer server) {
+        server.crashProcess();
+        for (SimulatedDisk disk : server.getDisks()) {
+            SimulatedDisk.Snapshot snapshot = diskSnapshots.get(disk);
+            if (snapshot != null) {
+                disk.restoreSnapshot(snapshot);
+            }
+        }
+    }
+
+    private Runnable disturbLog(FaultKind kind, SimulatedMetadataServer server, Duration duration) {
+        SimulatedLogMember member = server.getLogMember();
+        return switch (kind) {
+            case LOG_ISOLATION -> {
+                member.isolateFromMembers(duration);
+                yield member::reconnectToMembers;
+            }
+            case APPLY_STALL -> {
+                member.setApplyStalled(true);
+                yield () -> member.setApplyStalled(false);
+            }
+            case PROPOSAL_LOSS -> {
+                cluster.getLogGroup().setProposalLossProbability(0.3);
+                yield () -> cluster.getLogGroup().setProposalLossProbability(0);
+            }
+            case LOG_FULL -> {
+                member.setFull(true);
+                yield () -> member.setFull(false);
+            }
+            case LOG_ROLLBACK -> {
+                if (budget.canRollBackLog(member)) {
+                    server.crashProcess();
+                    StoredState oldState = logSnapshots.getOrDefault(member, StoredState.EMPTY);
+                    member.restoreStoredState(scheduler.drawChance(0.5) ? oldState : StoredState.EMPTY);
+                }
+                yield server::startProcess;
+            }
+            default -> {
+                cluster.getLogGroup()
+                        .electMember(scheduler.drawElement(cluster.getLogGroup().getMembers()));
+                yield () -> {};
+            }
+        };
+    }
+
+    private SimulatedNetwork.Partition partitionNode(SimulatedNode node, boolean isTwoWay) {
+        List<SimulatedHost> peers = drawPeers(node);
+        var side = new ArrayList<>(List.of(node.getHost()));
+        if (scheduler.drawChance(0.3)) {
+            network.getHosts().stream().filter(host -> !peers.contains(host)).forEach(side::add);
+        }
+        if (isTwoWay) {
+            return network.partitionHosts(side, peers);
+        }
+        return scheduler.drawChance(0.5) ? network.partitionOneWay(side, peers) : network.partitionOneWay(peers, side);
+    }
+
+    /** Draws all other hosts, all metadata servers, or a random subset. */
+    private List<SimulatedHost> drawPeers(SimulatedNode node) {
+        int mode = scheduler.getRandom().nextInt(4);
+        return cluster.getNodes().stream()
+                .filter(peer -> !peer.equals(node))
+                .filter(peer ->
+                        mode == 0 || (mode == 1 ? peer instanceof SimulatedMetadataServer : scheduler.drawChance(0.4)))
+                .map(SimulatedNode::getHost)
+                .toList();
+    }
+
+    private List<? extends SimulatedNode> drawCorrelatedServers(SimulatedChunkServer server) {
+        return switch (scheduler.getRandom().nextInt(4)) {
+            case 0 -> cluster.getMetadataServers();
+            case 1 -> cluster.getChunkServers();
+            case 2 -> cluster.getServers();
+            default ->
+                cluster.getChunkServers().stream()
+                        .filter(other -> other.getFailureDomain().equals(server.getFailureDomain()))
+                        .toList();
+        };
+    }
+
+    private Duration drawFraction(Duration duration) {
+        return Duration.ofNanos(scheduler.getRandom().nextLong(duration.toNanos() + 1));
+    }
+}

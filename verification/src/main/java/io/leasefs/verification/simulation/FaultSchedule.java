@@ -1,0 +1,175 @@
+package io.leasefs.verification.simulation;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.wire.AddChunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link ProtocolMoment}, at the
+ * next disk operation of a server, or at the writer and all members of one pipeline together.
+ */
+final class FaultSchedule {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final FaultInjector injector;
+    private final List<FaultKind> kinds;
+    private final List<ProtocolMoment> moments;
+    private final List<ProtocolMoment> armedMoments = new ArrayList<>();
+    private final long meanGapNanos;
+    private final long maxDurationNanos;
+    private final boolean sparesClients;
+    private @Nullable SimulatedChunkServer armedServer;
+    private int remainingDiskOperationCount;
+    private boolean isActive;
+
+    FaultSchedule(SimulatedCluster cluster, RunStatistics statistics) {
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        injector = new FaultInjector(cluster, statistics);
+        kinds = drawSubset(FaultKind.values(), scheduler.drawElement(List.of(0.1, 0.25, 0.5, 1.0)));
+        moments = drawSubset(ProtocolMoment.values(), 0.4);
+        meanGapNanos = scheduler.drawLogUniform(200_000_000, 4_000_000_000L);
+        maxDurationNanos = scheduler.drawLogUniform(1_000_000_000, 30_000_000_000L);
+        sparesClients = scheduler.drawChance(0.25);
+        scheduler.writeTrace(
+                "faults %s at %s, every %d ms, for up to %d ms",
+                kinds, moments, meanGapNanos / 1_000_000, maxDurationNanos / 1_000_000);
+        cluster.getNetwork().observeSends(this::observeSend);
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks().forEach(disk -> disk.observeOperations(_ -> observeDiskOperation(server)));
+        }
+    }
+
+    /** Returns whether a fault of this run can keep a live client's renewals from a serving leader. */
+    boolean canSilenceClients() {
+        return kinds.stream().anyMatch(kind -> switch (kind) {
+            case PARTITION, ONE_WAY_PARTITION, MESSAGE_STALLS, LOG_ISOLATION -> true;
+            case PAUSE, CONNECTION_RESET -> !sparesClients;
+            default -> false;
+        });
+    }
+
+    void startFaults() {
+        isActive = true;
+        cluster.getServers().forEach(injector::takeSnapshot);
+        scheduleNextFault();
+    }
+
+    void endFaults() {
+        isActive = false;
+        armedMoments.clear();
+        armedServer = null;
+        injector.repairAll();
+    }
+
+    private <T> List<T> drawSubset(T[] values, double probability) {
+        return Arrays.stream(values)
+                .filter(_ -> scheduler.drawChance(probability))
+                .toList();
+    }
+
+    private void scheduleNextFault() {
+        scheduler.schedule(scheduler.getRandom().nextLong(2 * meanGapNanos), () -> {
+            if (isActive && !kinds.isEmpty()) {
+                planFault();
+                scheduleNextFault();
+            }
+        });
+    }
+
+    private void planFault() {
+        if (kinds.contains(FaultKind.DISK_ROLLBACK) || kinds.contains(FaultKind.LOG_ROLLBACK)) {
+            cluster.getServers().stream().filter(_ -> scheduler.drawChance(0.3)).forEach(injector::takeSnapshot);
+        }
+        int choice = scheduler.getRandom().nextInt(10);
+        if (choice < 4 && !moments.isEmpty()) {
+            armedMoments.add(scheduler.drawElement(moments));
+        } else if (choice == 4 && kinds.contains(FaultKind.POWER_LOSS)) {
+            armedServer = scheduler.drawElement(cluster.getChunkServers());
+            remainingDiskOperationCount = scheduler.getRandom().nextInt(8);
+        } else if (choice == 5) {
+            injectPipelineFaults(scheduler.drawElement(cluster.getChunkServers()));
+        } else if (choice == 6) {
+            injectLeaderFault();
+        } else {
+            injectRandomFault(scheduler.drawElement(cluster.getNodes()));
+        }
+    }
+
+    private void observeSend(Envelope envelope) {
+        for (int index = 0; index < armedMoments.size(); index++) {
+            if (armedMoments.get(index).matchesMessage(envelope) && scheduler.drawChance(0.4)) {
+                scheduler.writeTrace("MOMENT %s: %s", armedMoments.remove(index), envelope);
+                // The message is either still in transit, or its receiver has just begun to act on it.
+                long delayNanos = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(50_000, 5_000_000);
+                scheduler.schedule(delayNanos, () -> injectAimedFault(envelope));
+                return;
+            }
+        }
+    }
+
+    private void observeDiskOperation(SimulatedChunkServer server) {
+        if (server.equals(armedServer) && server.isAlive() && remainingDiskOperationCount-- == 0) {
+            armedServer = null;
+            injector.injectFault(
+                    scheduler.drawChance(0.7) ? FaultKind.POWER_LOSS : FaultKind.CRASH, server, drawDuration());
+        }
+    }
+
+    private void injectAimedFault(Envelope envelope) {
+        if (!isActive) {
+            return;
+        }
+        SimulatedNode source = cluster.getNode(envelope.source());
+        SimulatedNode destination = cluster.getNode(envelope.destination());
+        switch (scheduler.getRandom().nextInt(6)) {
+            case 0 -> injectRandomFault(source);
+            case 1 -> injectRandomFault(destination);
+            case 2 -> List.of(source, destination).forEach(this::injectRandomFault);
+            case 3 -> injectLeaderFault();
+            default -> injectPipelineFaults(source instanceof SimulatedChunkServer ? source : destination);
+        }
+    }
+
+    private void injectLeaderFault() {
+        cluster.findLeader().ifPresent(this::injectRandomFault);
+    }
+
+    /** Hits the writer and the members of a file's first open chunk, preferably one that involves {@code node}. */
+    private void injectPipelineFaults(SimulatedNode node) {
+        List<FileInode> openFiles = cluster.listFiles().stream()
+                .filter(file -> !file.getOpenChunks().isEmpty())
+                .toList();
+        List<FileInode> involvedFiles = openFiles.stream()
+                .filter(file ->
+                        cluster.getMembers(file.getOpenChunks().getFirst()).contains(node))
+                .toList();
+        if (openFiles.isEmpty()) {
+            return;
+        }
+        FileInode file = scheduler.drawElement(involvedFiles.isEmpty() ? openFiles : involvedFiles);
+        AddChunk chunk = file.getOpenChunks().getFirst();
+        var victims = new ArrayList<SimulatedNode>(cluster.getMembers(chunk));
+        cluster.findLeaseHolder(file).ifPresent(victims::add);
+        victims.stream().filter(_ -> scheduler.drawChance(0.75)).forEach(this::injectRandomFault);
+    }
+
+    private void injectRandomFault(SimulatedNode node) {
+        List<FaultKind> applicableKinds =
+                kinds.stream().filter(kind -> kind.isApplicableTo(node)).toList();
+        if (!applicableKinds.isEmpty() && !(sparesClients && node instanceof SimulatedClient)) {
+            injector.injectFault(scheduler.drawElement(applicableKinds), node, drawDuration());
+        }
+    }
+
+    private Duration drawDuration() {
+        return Duration.ofNanos(
+                scheduler.drawChance(0.25)
+                        ? scheduler.getRandom().nextLong(maxDurationNanos)
+                        : scheduler.drawLogUniform(5_000_000, maxDurationNanos));
+    }
+}

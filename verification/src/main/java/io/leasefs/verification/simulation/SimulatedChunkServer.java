@@ -1,0 +1,155 @@
+package io.leasefs.verification.simulation;
+
+import io.leasefs.chunkserver.ChunkServer;
+import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealedSlice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/** A production {@link ChunkServer} on simulated disks. If it cannot start, its process exits. */
+public final class SimulatedChunkServer extends SimulatedNode {
+    static final String REPLICA_DIRECTORY = "replicas/";
+
+    /** What one report connection has carried. */
+    private static final class ReportedState {
+        final Map<ChunkId, ReplicaState> replicas = new TreeMap<>();
+        boolean isComplete;
+    }
+
+    private final Scheduler scheduler;
+    private final ChunkServerConfig config;
+    private final ChunkServerSettings settings;
+    private final List<SimulatedDisk> disks;
+    private final Map<SimulatedHost, ReportedState> reportsByDestination = new HashMap<>();
+    private Map<ChunkId, ReplicaState> reportedReplicas = Map.of();
+    private long storageId;
+
+    SimulatedChunkServer(Scheduler scheduler, SimulatedHost host, ChunkServerConfig config, ClusterOptions options) {
+        super(host);
+        this.scheduler = scheduler;
+        this.config = config;
+        settings = options.chunkServerSettings();
+        disks = IntStream.range(0, options.diskCount())
+                .mapToObj(index -> new SimulatedDisk(scheduler, host.getName() + "-disk-" + index))
+                .toList();
+        formatDisks();
+    }
+
+    public List<SimulatedDisk> getDisks() {
+        return disks;
+    }
+
+    /** Returns the storage id with which the server last started, or 0. */
+    public long getStorageId() {
+        return storageId;
+    }
+
+    public String getFailureDomain() {
+        return config.failureDomain();
+    }
+
+    /** Returns the replicas as of the latest message on a report connection whose full report has ended. */
+    public Map<ChunkId, ReplicaState> getReportedReplicas() {
+        return isAlive() ? Collections.unmodifiableMap(reportedReplicas) : Map.of();
+    }
+
+    /** Returns the paths of the replica files on all disks. */
+    public List<String> listReplicaFiles() {
+        return disks.stream()
+                .flatMap(disk -> disk.listFileSizes().keySet().stream())
+                .filter(path -> path.startsWith(REPLICA_DIRECTORY))
+                .toList();
+    }
+
+    @Override
+    public void cutPower() {
+        super.cutPower();
+        disks.forEach(SimulatedDisk::losePower);
+    }
+
+    /** Crashes the process, and replaces {@code replacedDisks} and any failed disk with formatted, empty ones. */
+    public void replaceDisks(List<SimulatedDisk> replacedDisks) {
+        crashProcess();
+        for (SimulatedDisk disk : disks) {
+            disk.clearTransientFaults();
+            if (replacedDisks.contains(disk) || disk.isFailed()) {
+                disk.wipeDisk();
+            }
+        }
+        formatDisks();
+    }
+
+    static void visitReplicaReports(ReportMessage message, BiConsumer<ChunkId, ReplicaState> visitor) {
+        for (ReplicaReport replica : message.getChanges().getReplicasList()) {
+            visitor.accept(new ChunkId(replica.getFileId(), replica.getChunkIndex()), replica.getState());
+        }
+        SealedSlice slice = message.getSlice();
+        long fileId = 0;
+        for (int index = 0; index < slice.getChunkIndexesCount(); index++) {
+            fileId += slice.getFileIdDeltas(index);
+            visitor.accept(new ChunkId(fileId, slice.getChunkIndexes(index)), ReplicaState.SEALED);
+        }
+    }
+
+    void recordReport(SimulatedHost destination, ReportMessage message) {
+        ReportedState reported = reportsByDestination.compute(
+                destination, (_, previous) -> previous == null || message.hasHello() ? new ReportedState() : previous);
+        visitReplicaReports(
+                message,
+                (chunkId, state) ->
+                        reported.replicas.compute(chunkId, (_, _) -> state == ReplicaState.REMOVED ? null : state));
+        reported.isComplete |= message.getSlice().getIsLast();
+        if (reported.isComplete) {
+            reportedReplicas = reported.replicas;
+        }
+    }
+
+    @Override
+    void launchProgram(SimulatedProcess process) {
+        reportedReplicas = Map.of();
+        EventLoop loop = process.createLoop();
+        var server = new ChunkServer(
+                loop,
+                List.of(process.createLoop()),
+                process,
+                process.getAllocator(),
+                disks.stream().map(disk -> disk.attachDisk(process)).toList(),
+                config,
+                settings);
+        loop.execute(() -> server.start()
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            if (error == null) {
+                                storageId = server.getStorageId();
+                            } else {
+                                scheduler.writeTrace("EXIT start failed: %s", error);
+                                crashProcess();
+                            }
+                        },
+                        loop));
+    }
+
+    private void formatDisks() {
+        try {
+            ChunkServer.formatStorage(
+                    config.clusterId(),
+                    disks.stream().map(SimulatedDisk::mountDisk).toList(),
+                    scheduler.getRandom());
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}
