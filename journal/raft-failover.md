@@ -1,0 +1,43 @@
+# Raft failover and the bridge to the event loop
+
+## Problem
+
+A new leader should serve within 1 s of a kill or a pause, and a busy machine should cause no elections.
+
+## Decisions
+
+Each came from reading JRaft's source. They were measured together, not one by one.
+
+- **Every peer counts as connected.** Otherwise JRaft pings it synchronously, for up to 1 s and under the node's lock,
+  in the pre-vote, the vote and the start of each replicator. A paused old leader would delay all three.
+- **Election timeout 300 ms plus up to 150 ms.** JRaft's timer is periodic, not reset by a heartbeat, so detection
+  takes between one timeout and one timeout plus one period: at most 750 ms, against 900 ms with a 300 ms spread.
+- **A leader keeps its role for 1 s without a quorum**, not 270 ms, and a heartbeat may take as long. JRaft's short
+  limit serves lease reads, which are not used. The longer limit makes JRaft's leader grant pre-votes while one
+  follower lags, so the transport refuses pre-votes at a leader.
+- **Shared timers.** Each private JRaft timer wakes a thread every millisecond.
+- **JRaft's apply thread waits for the event loop**, one batch of about 256 KiB at most. A queue between them would need
+  its own bound, and its own ordering of read barriers, leadership changes and images. Waiting gives all of those, and
+  the loop applies a batch before the thread is woken, so no edit waits for the round trip.
+- **A leader with a nearly full disk sends `TimeoutNow` itself.** JRaft's transfer restarts leadership in the same term
+  when it times out, with entries of the first period still in flight.
+
+## Measurements
+
+Three metadata server processes on loopback, one virtual disk, a 4 MiB image threshold, and open-loop `mkdir -p` edits
+over the client protocol from a throwaway driver that also tries every member each 5 ms. The 32-core machine had other
+load (load average 10 to 19). The gap runs from the signal to the first acknowledged edit sent after it. One run each.
+
+| Cores | Edits/s | Fault | Gap (ms) | Extra terms |
+|---|---|---|---|---|
+| 32 | 10,000 | leader SIGKILL, 10 times | 436 to 680 | 0 |
+| 32 | 10,000 | leader SIGSTOP, 10 times | 337 to 733 | 0 |
+| 2, driver included | 1,000 | leader SIGKILL, 6 times | 643 to 816 | 0 |
+| 2, driver included | 1,000 | leader SIGSTOP, 6 times | 446 to 887 | 0 |
+| 32 | 20,000 | follower SIGSTOP for 0.4, 0.7, 2 and 10 s | at most 47 | 0 |
+| 32 | 20,000 | the leader's log write fails (file size limit), once | 902 | not counted |
+
+Two cores at 10,000 edits/s were saturated: p99 was 322 ms, 6 kills caused 6 elections and no others, and a restarted
+member needed about 25 s to load and catch up. That run timed out before it printed its gaps.
+
+On 32 cores, 20,000 edits/s had a p99 of 28 ms, and 80,000 edits/s were sustained for 13 s at a p99 of 104 ms.
