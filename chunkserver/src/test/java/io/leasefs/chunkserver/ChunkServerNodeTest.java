@@ -1,0 +1,83 @@
+package io.leasefs.chunkserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ChunkServerNodeTest {
+    @TempDir
+    Path rootDirectory;
+
+    @Test
+    void keepsStorageIdAcrossFormatRestartAndMissingDirectory() throws IOException {
+        ChunkServerConfig config = createConfig("cluster", "nested/first", "second");
+        ChunkServerNode.formatStorage(config);
+        long storageId = readStorageId(config);
+
+        ChunkServerNode.formatStorage(config);
+        Files.move(rootDirectory.resolve("nested"), rootDirectory.resolve("unmounted"));
+
+        assertThat(readStorageId(config)).isNotZero().isEqualTo(storageId);
+    }
+
+    @Test
+    void refusesUnformattedDirectory() {
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.start(createConfig("cluster", "")))
+                .withMessageContaining("is not formatted");
+    }
+
+    @Test
+    void refusesDirectoryOfAnotherCluster() throws IOException {
+        ChunkServerNode.formatStorage(createConfig("cluster", "data"));
+        ChunkServerConfig otherConfig = createConfig("other", "data");
+
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.start(otherConfig))
+                .withMessageContaining("belongs to cluster cluster");
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.formatStorage(otherConfig))
+                .withMessageContaining("belongs to cluster cluster");
+    }
+
+    @Test
+    void refusesDirectoryInUse() throws IOException {
+        ChunkServerConfig config = createConfig("cluster", "data");
+        ChunkServerNode.formatStorage(config);
+
+        try (var _ = ChunkServerNode.start(config)) {
+            assertThatIOException()
+                    .isThrownBy(() -> ChunkServerNode.start(config))
+                    .withMessageContaining("is in use");
+        }
+    }
+
+    @Test
+    void refusesToFormatOverReplicasWithoutStateFile() throws IOException {
+        Files.createFile(
+                Files.createDirectories(rootDirectory.resolve("data/replicas")).resolve("1_0_1_1.sealed"));
+
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.formatStorage(createConfig("cluster", "data")))
+                .withMessageContaining("holds replica files");
+    }
+
+    private static long readStorageId(ChunkServerConfig config) throws IOException {
+        try (var node = ChunkServerNode.start(config)) {
+            return node.getStorageId();
+        }
+    }
+
+    private ChunkServerConfig createConfig(String clusterId, String... directoryNames) {
+        List<Path> directories =
+                Stream.of(directoryNames).map(rootDirectory::resolve).toList();
+        return new ChunkServerConfig(clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories);
+    }
+}
