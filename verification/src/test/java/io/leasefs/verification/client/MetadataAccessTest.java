@@ -1,0 +1,168 @@
+package io.leasefs.verification.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.verification.simulation.Envelope;
+import io.leasefs.verification.simulation.MessageRule;
+import io.leasefs.verification.simulation.SimulatedClient;
+import io.leasefs.verification.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetadataAccessTest extends SimulatedClientFixture {
+    private final AsyncClient client = writerClient.getAsyncClient();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editsWhoseRepliesAreLostTakeEffectOnce(boolean hasFailover) throws IOException {
+        loseNextEditReply(hasFailover);
+        AsyncWriter writer = cluster.waitForResult(client.createFile(PATH));
+        loseNextEditReply(hasFailover);
+        writeNext(writer, 1000);
+        cluster.runFor(Duration.ofSeconds(10));
+        loseNextEditReply(hasFailover);
+        cluster.waitForResult(writer.close());
+        loseNextEditReply(hasFailover);
+        cluster.waitForResult(client.renamePath(PATH, "/renamed", false));
+
+        assertThat(readerClient.getStatus("/renamed").chunkCount()).isEqualTo(1);
+        assertContent("/renamed", 1000);
+
+        loseNextEditReply(hasFailover);
+        cluster.waitForResult(client.deletePath("/renamed", false));
+        assertFailure(client.getStatus("/renamed"), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void callMovesFromPausedLeaderToItsSuccessor() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        cluster.waitForLeader().pauseProcess();
+
+        CompletableFuture<Void> edit = client.createDirectory("/second", false);
+        cluster.waitForLeader();
+
+        cluster.waitUntil(edit::isDone, Duration.ofMillis(500));
+        assertThat(edit).isCompleted();
+    }
+
+    @Test
+    void editThatFindsNoLeaderTimesOutAndNamesAddresses() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        CompletableFuture<Void> edit = client.createDirectory("/second", false);
+
+        assertFailure(edit, ErrorCode.TIMEOUT);
+        assertThat(edit.exceptionNow()).hasMessageContainingAll("metadata-1", "metadata-2", "metadata-3");
+    }
+
+    @Test
+    void createWithUnknownOutcomeLeavesNoLease() throws IOException {
+        SimulatedClient shortTimeoutClient =
+                cluster.createClient(config -> config.withOperationTimeout(Duration.ofSeconds(1)));
+        AsyncWriter otherWriter = startRecording(shortTimeoutClient, "/other");
+        MessageRule hold = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(MetadataResponse.class, MetadataResponse::hasEditResult));
+
+        assertFailure(shortTimeoutClient.getAsyncClient().createFile(PATH), ErrorCode.OUTCOME_UNKNOWN);
+        hold.removeRule();
+
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+        assertThat(cluster.waitForResult(otherWriter.close())).isEqualTo(1000);
+    }
+
+    @Test
+    void cancelledCreateLeavesNoLease() {
+        CompletableFuture<AsyncWriter> create = client.createFile(PATH);
+        cluster.waitUntil(() -> !cluster.listFiles().isEmpty());
+
+        assertThat(create.cancel(false)).isTrue();
+
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+    }
+
+    @Test
+    void editRetriedAfterSessionExpiryHasUnknownOutcome() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        cluster.observeEdits((edit, response) -> cluster.isolateNode(writerClient));
+        CompletableFuture<Void> edit = client.createDirectory("/second", false);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        cluster.removePartitions();
+
+        assertFailure(edit, ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void expiredSessionFailsItsWritersAndIsReplaced() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        writerClient.pauseProcess();
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+        writerClient.resumeProcess();
+
+        CompletableFuture<AsyncWriter> append = client.appendFile(PATH);
+        writeNext(writer, 500);
+
+        assertFailure(writer.flush(), ErrorCode.LEASE_LOST);
+        assertThat(flushNext(cluster.waitForResult(append), 2000)).isEqualTo(3000);
+        assertContent(PATH, 3000);
+    }
+
+    @Test
+    void idleClientKeepsItsLeaseWithRenewalsAlone() throws IOException {
+        AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
+        var requests = new ArrayList<MetadataRequest>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof MetadataRequest request) {
+                requests.add(request);
+            }
+        });
+
+        cluster.runFor(Duration.ofSeconds(100));
+
+        assertThat(requests).allMatch(MetadataRequest::hasRenewSessionId).hasSizeLessThan(60);
+        assertThat(flushNext(writer, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void namedServerAnswersWithoutLeader() throws IOException {
+        cluster.getMetadataServers().subList(1, 3).forEach(SimulatedNode::crashProcess);
+        cluster.runFor(Duration.ofSeconds(10));
+        String address = cluster.getMetadataServers().get(0).getHost().getAddress();
+
+        assertThat(cluster.waitForResult(client.getServerStatus(address))
+                        .getServer()
+                        .getIsLeader())
+                .isFalse();
+    }
+
+    private void loseNextEditReply(boolean hasFailover) {
+        var isArmed = new AtomicBoolean(true);
+        cluster.observeEdits((edit, response) -> {
+            if (!response.hasSession() && isArmed.getAndSet(false)) {
+                SimulatedNode leader = cluster.findLeader().orElseThrow();
+                MessageRule drop = cluster.getNetwork()
+                        .dropMessages(envelope -> envelope.destination().equals(writerClient.getHost())
+                                && envelope.source().equals(leader.getHost()));
+                cluster.getScheduler().schedule(Duration.ofMillis(100).toNanos(), () -> {
+                    drop.removeRule();
+                    if (hasFailover) {
+                        leader.restartProcess();
+                    }
+                });
+            }
+        });
+    }
+}
