@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class FileFollower implements FileObserver.Listener {
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private record Waiter(long offset, CompletableFuture<Long> result) {}
+    /** {@code listRequestCount} counts the lists that the observer had requested when the wait began. */
+    private record Waiter(long offset, long listRequestCount, CompletableFuture<Long> result) {}
 
     private final ReaderGroup group;
     private final long fileId;
@@ -33,7 +34,7 @@ final class FileFollower implements FileObserver.Listener {
             return;
         }
         waiters.removeIf(waiter -> waiter.result.isDone());
-        waiters.add(new Waiter(offset, result));
+        waiters.add(new Waiter(offset, getListRequestCount(), result));
         if (observer == null) {
             ListChunks.Builder request =
                     ListChunks.newBuilder().setFileId(fileId).setMaxChunkCount(ReaderGroup.CHUNK_PAGE_SIZE);
@@ -49,13 +50,16 @@ final class FileFollower implements FileObserver.Listener {
         if (!waiters.isEmpty()) {
             lastWaitNanos = nowNanos;
         }
+        long listRequestCount = getListRequestCount();
         for (Waiter waiter : List.copyOf(waiters)) {
-            if (!isFileOpen || layout.getLength() > waiter.offset || waiter.result.isDone()) {
+            // A list that predates the wait may show a close after which an append has become visible.
+            boolean isAtEnd = !isFileOpen && waiter.listRequestCount < listRequestCount;
+            if (isAtEnd || layout.getLength() > waiter.offset || waiter.result.isDone()) {
                 waiters.remove(waiter);
                 waiter.result.complete(layout.getLength());
             }
         }
-        if (!isFileOpen || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {
+        if (waiters.isEmpty() && (!isFileOpen || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS)) {
             stopObserver();
         }
     }
@@ -66,6 +70,10 @@ final class FileFollower implements FileObserver.Listener {
         List<Waiter> failedWaiters = List.copyOf(waiters);
         waiters.clear();
         failedWaiters.forEach(waiter -> waiter.result.completeExceptionally(cause));
+    }
+
+    private long getListRequestCount() {
+        return observer == null ? 0 : observer.getListRequestCount();
     }
 
     private void stopObserver() {

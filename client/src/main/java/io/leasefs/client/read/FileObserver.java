@@ -60,6 +60,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private @Nullable CompletableFuture<MetadataResponse> listCall;
     private EventLoop.@Nullable Timer listTimer;
     private EventLoop.@Nullable Timer deadline;
+    private long listRequestCount;
     private boolean isFollowing;
     private boolean isListUrgent;
     private boolean isStopped;
@@ -108,6 +109,10 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         isFollowing = true;
         group.getLoop().addOperation(this);
         listChunks();
+    }
+
+    long getListRequestCount() {
+        return listRequestCount;
     }
 
     void stop() {
@@ -165,6 +170,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private void listChunks() {
         listTimer = null;
         isListUrgent = false;
+        listRequestCount++;
         long knownLength = layout.getLength();
         if (isFollowing) {
             request.setOffset(Math.max(0, knownLength - 1));

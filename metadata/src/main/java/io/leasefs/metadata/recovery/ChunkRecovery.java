@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ final class ChunkRecovery {
         return chunkId.chunkIndex();
     }
 
-    /** Drops the answers of closed streams, and fences each responsive member that has no answer. */
+    /** Drops the answers of closed streams, and fences each responsive member that has not stored the new version. */
     void fenceMembers() {
         finishedCopies.removeIf(copy -> !copy.stream().isOpen());
         for (Member member : members) {
@@ -55,7 +56,7 @@ final class ChunkRecovery {
                 member.reset();
             }
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
-            if (member.answer != null
+            if ((member.answer != null && !member.lacksVersion())
                     || stream == null
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
@@ -157,19 +158,25 @@ final class ChunkRecovery {
     /** Tries to copy the selected replica to one more server. After a failure the members are fenced again. */
     void startCopy(ChunkSeal seal, CopyScheduler copies, Runnable onCopyEnd) {
         FenceResult selectedAnswer = getEvidence().selectAnswer().orElseThrow();
+        Member bestSource = members.stream()
+                .filter(member -> member.holdsExtent(selectedAnswer.getDurable()))
+                .min(Comparator.comparing(Member::lacksVersion))
+                .orElseThrow();
         List<CopyRequest.Source> sources = new ArrayList<>();
         List<ServerState> excludedServers = new ArrayList<>();
         for (Member member : members) {
-            // A member's replica may be replaced only if it is fenced, and is known to hold less than the copy.
+            // A member's replica may be replaced only if it is fenced, and is too short or stale for the seal. With
+            // three servers there is no other target.
             ServerState server = scope.directory().findServer(member.storageId);
             if (server == null
                     || (member.answer != null
                             && !member.answer.getIsContinuous()
-                            && !coversSeal(member.answer.getDurable(), seal))) {
+                            && (!coversSeal(member.answer.getDurable(), seal)
+                                    || (member.lacksVersion() && !member.equals(bestSource))))) {
                 continue;
             }
             excludedServers.add(server);
-            if (member.answer != null && member.answer.equals(selectedAnswer) && server.isResponsive()) {
+            if (member.holdsExtent(selectedAnswer.getDurable()) && server.isResponsive()) {
                 sources.add(new CopyRequest.Source(server, epoch));
             }
         }
@@ -221,6 +228,17 @@ final class ChunkRecovery {
 
         Member(long storageId) {
             this.storageId = storageId;
+        }
+
+        /** Returns whether the member answered with a replica that will be stale, for lack of the new version. */
+        boolean lacksVersion() {
+            return answer != null && answer.getIsPresent() && !answer.getIsVersionDurable();
+        }
+
+        boolean holdsExtent(Progress extent) {
+            return answer != null
+                    && answer.getIsPresent()
+                    && answer.getDurable().equals(extent);
         }
 
         void reset() {
