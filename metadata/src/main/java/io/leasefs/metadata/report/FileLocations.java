@@ -119,10 +119,14 @@ final class FileLocations {
         return true;
     }
 
+    long getWord(int chunkIndex) {
+        return chunkIndex < words.length ? words[chunkIndex] : 0;
+    }
+
     /** Replaces the content of {@code slots} with the slots of one chunk. */
     void readSlots(int chunkIndex, IntList slots) {
         slots.clear();
-        long word = chunkIndex < words.length ? words[chunkIndex] : 0;
+        long word = getWord(chunkIndex);
         for (int shift = 0; shift < PACKED_BITS; shift += SLOT_BITS) {
             int slot = unpackSlot(word, shift);
             if (slot != 0) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sealed replicas of all files, at 8 bytes per chunk. Thread-safe.
@@ -107,29 +108,41 @@ final class LocationTable {
         }
     }
 
-    /** Records a slice whose columns have equal lengths and whose chunk indexes are not negative. */
+    /**
+     * Records a slice whose columns have equal lengths and whose chunk indexes are not negative.
+     *
+     * <p>A replica costs five dependent cache misses. A run of replicas therefore passes through three short loops
+     * (look up, load, update), in which the misses of different replicas overlap.
+     */
     SliceResult applySlice(SealedSlice slice, int slot) {
         List<ReplicaReport> unmatchedReplicas = new ArrayList<>();
         long digestChange = 0;
-        int replicaCount = slice.getFileIdDeltasCount();
-        long fileId = 0;
-        int index = 0;
-        while (index < replicaCount) {
-            long runFileId = fileId + slice.getFileIdDeltas(index);
-            int runEnd = Math.min(replicaCount, index + MAX_REPLICAS_PER_LOCK);
-            Shard shard = getShard(runFileId);
+        long[] fileIds = new long[slice.getFileIdDeltasCount()];
+        for (int index = 0; index < fileIds.length; index++) {
+            fileIds[index] = (index == 0 ? 0 : fileIds[index - 1]) + slice.getFileIdDeltas(index);
+        }
+        @Nullable FileLocations[] runFiles = new FileLocations[Math.min(fileIds.length, MAX_REPLICAS_PER_LOCK)];
+        for (int runStart = 0, runLength; runStart < fileIds.length; runStart += runLength) {
+            runLength = getRunLength(fileIds, runStart);
+            Shard shard = getShard(fileIds[runStart]);
             synchronized (shard) {
+                for (int offset = 0; offset < runLength; offset++) {
+                    runFiles[offset] = shard.files.get(fileIds[runStart + offset]);
+                }
+                long loadedWords = 0;
+                for (int offset = 0; offset < runLength; offset++) {
+                    FileLocations locations = runFiles[offset];
+                    loadedWords += locations == null ? 0 : locations.getWord(slice.getChunkIndexes(runStart + offset));
+                }
+                shard.loadSink = loadedWords;
                 long[] owners = slotOwners.get();
-                for (; index < runEnd; index++) {
-                    long nextFileId = fileId + slice.getFileIdDeltas(index);
-                    if ((nextFileId ^ runFileId) >>> SHARD_RUN_SHIFT != 0) {
-                        break;
-                    }
-                    fileId = nextFileId;
-                    int chunkIndex = slice.getChunkIndexes(index);
-                    FileLocations locations = shard.files.get(fileId);
-                    if (locations == null || !locations.matchesReplica(chunkIndex, slice.getVersions(index))) {
-                        unmatchedReplicas.add(createSealedReport(fileId, chunkIndex, slice.getVersions(index)));
+                for (int offset = 0; offset < runLength; offset++) {
+                    FileLocations locations = runFiles[offset];
+                    long fileId = fileIds[runStart + offset];
+                    int chunkIndex = slice.getChunkIndexes(runStart + offset);
+                    long version = slice.getVersions(runStart + offset);
+                    if (locations == null || !locations.matchesReplica(chunkIndex, version)) {
+                        unmatchedReplicas.add(createSealedReport(fileId, chunkIndex, version));
                     } else if (locations.addReplica(chunkIndex, slot, owners)) {
                         digestChange ^= ChunkId.computeDigest(fileId, chunkIndex);
                     }
@@ -137,6 +150,16 @@ final class LocationTable {
             }
         }
         return new SliceResult(digestChange, unmatchedReplicas);
+    }
+
+    /** Returns how many file ids from {@code startIndex} on are handled under one acquisition of a monitor. */
+    private static int getRunLength(long[] fileIds, int startIndex) {
+        int maxLength = Math.min(fileIds.length - startIndex, MAX_REPLICAS_PER_LOCK);
+        int length = 1;
+        while (length < maxLength && (fileIds[startIndex + length] ^ fileIds[startIndex]) >>> SHARD_RUN_SHIFT == 0) {
+            length++;
+        }
+        return length;
     }
 
     long[] listFileIds(int shardIndex) {
@@ -173,6 +196,10 @@ final class LocationTable {
 
     private static final class Shard {
         final Long2ObjectOpenHashMap<FileLocations> files = new Long2ObjectOpenHashMap<>(2);
+
+        /** Never read. The store keeps the compiler from removing the loads that fill the cache. */
+        @SuppressWarnings("UnusedVariable")
+        long loadSink;
 
         void dropIfObsolete(long fileId, FileLocations locations) {
             if (locations.isObsolete()) {
