@@ -1,5 +1,6 @@
 package io.leasefs.client.runtime;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
 import java.util.Iterator;
@@ -11,8 +12,8 @@ import java.util.function.LongSupplier;
 /**
  * The chunk servers that recently failed or were late. Thread-safe, and only ever a hint.
  *
- * <p>A late acknowledgement does not say which pipeline member is slow, so each member gets one point. The slow
- * server collects points from every pipeline that crosses it, and the others lose theirs when they next respond.
+ * <p>A delay gives points to every server that may have caused it, and more if there is only one. A slow server
+ * collects points from every pipeline that crosses it, and the others lose theirs when they next respond.
  */
 public final class SuspectList {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -41,7 +42,7 @@ public final class SuspectList {
         for (ServerEndpoint server : servers) {
             long score = getScore(List.of(server));
             if (score < FAILURE_SCORE) {
-                setScore(server.getStorageId(), score + 1);
+                setScore(server.getStorageId(), score + Math.max(1, Protocols.REPLICA_COUNT / servers.size()));
             }
         }
     }

@@ -14,6 +14,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,13 @@ final class ChunkCreator implements WriterChunk.Listener {
                 isBusy = false;
                 listener.onCreatorIdle();
             });
+        }
+    }
+
+    /** Fails an attempt that waits for {@code lateServer} now, rather than at its own, longer timeout. */
+    void avoidServer(ServerEndpoint lateServer) {
+        if (pendingChunk != null && !isLogging && pendingChunk.getMembers().contains(lateServer)) {
+            failAttempt(LeaseFsException.create(ErrorCode.TIMEOUT, "chunk server %s is late", lateServer.getAddress()));
         }
     }
 

@@ -14,7 +14,9 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseGrant;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -181,7 +183,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         if (!chunk.equals(chunks.getActiveChunk()) || !window.acknowledgePackets(progress)) {
             return;
         }
-        chunk.setAcknowledgedOffset(window.getAcknowledgedOffset());
+        chunk.recordAcknowledgement(window.getAcknowledgedOffset());
         switchPolicy.recordAcknowledgement(pipelineWait.getElapsedNanos());
         reservePolicy.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
         group.getSuspects().recordResponse(chunk.getMembers());
@@ -336,11 +338,19 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private void switchIfLate(WriterChunk activeChunk) {
         long waitNanos = pipelineWait.getElapsedNanos();
         if (!switchPolicy.isLate(waitNanos)) {
+            // The probe starts at half of the timeout, so that its answers are there when the timeout passes.
+            if (switchPolicy.isLate(2 * waitNanos)) {
+                activeChunk.startProbe();
+            }
             return;
         }
         if (!isActiveChunkLate) {
             isActiveChunkLate = true;
-            group.getSuspects().recordDelay(activeChunk.getMembers());
+            List<ServerEndpoint> lateMembers = activeChunk.findLateMembers(window);
+            group.getSuspects().recordDelay(lateMembers);
+            if (lateMembers.size() == 1) {
+                creator.avoidServer(lateMembers.get(0));
+            }
         }
         WriterChunk target = findSwitchTarget(activeChunk, switchPolicy.isSilent(waitNanos));
         if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {

@@ -9,6 +9,7 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt to create a chunk and, once that is logged, the open chunk. Confined to the writer's loop. */
 final class WriterChunk implements WriteStream.Listener {
@@ -20,9 +21,11 @@ final class WriterChunk implements WriteStream.Listener {
         void onBroken(WriterChunk chunk, Failure failure);
     }
 
+    private final PipelinePool pool;
     private final CreateReplica replica;
     private final WriteStream stream;
     private Listener listener;
+    private @Nullable PipelineProbe probe;
     private boolean isRetired;
     private boolean isWritten;
     private long startOffset;
@@ -31,6 +34,7 @@ final class WriterChunk implements WriteStream.Listener {
     private long sentFlushPoint;
 
     WriterChunk(PipelinePool pool, CreateReplica replica, Listener listener) {
+        this.pool = pool;
         this.replica = replica;
         this.listener = listener;
         this.stream = pool.openWriteStream(replica, this);
@@ -82,6 +86,18 @@ final class WriterChunk implements WriteStream.Listener {
     void retire() {
         isRetired = true;
         stream.close();
+        stopProbe();
+    }
+
+    /** Starts to find out which member is slow. No effect if that has begun since the last acknowledgement. */
+    void startProbe() {
+        if (probe == null) {
+            probe = new PipelineProbe(pool, replica);
+        }
+    }
+
+    List<ServerEndpoint> findLateMembers(SendWindow window) {
+        return probe == null ? getMembers() : probe.findLateMembers(window);
     }
 
     boolean isRetired() {
@@ -100,8 +116,9 @@ final class WriterChunk implements WriteStream.Listener {
         return isRetired && window.getAcknowledgedOffset() >= sentOffset && window.getFlushedLength() >= sentFlushPoint;
     }
 
-    void setAcknowledgedOffset(long offset) {
+    void recordAcknowledgement(long offset) {
         acknowledgedOffset = offset;
+        stopProbe();
     }
 
     ChunkSeal createSeal() {
@@ -124,7 +141,14 @@ final class WriterChunk implements WriteStream.Listener {
 
     @Override
     public void onFailure(Failure failure) {
-        isRetired = true;
+        retire();
         listener.onBroken(this, failure);
+    }
+
+    private void stopProbe() {
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
     }
 }

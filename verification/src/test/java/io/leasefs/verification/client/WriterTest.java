@@ -93,6 +93,20 @@ class WriterTest extends SimulatedClientFixture {
         assertContent(PATH, 401_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void findsPausedMemberInClusterWhereAllPipelinesOverlap(int memberIndex) throws IOException {
+        cluster.getChunkServers().subList(0, 2).forEach(SimulatedNode::crashProcess);
+        cluster.runFor(Duration.ofSeconds(5));
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        cluster.getPipeline(PATH).get(memberIndex).pauseProcess();
+
+        writeNext(writer, 1000);
+        cluster.waitUntil(writer.flush()::isDone, Duration.ofMillis(500));
+
+        assertContent(PATH, 2000);
+    }
+
     @Test
     void slowClusterCausesFewSwitches() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);

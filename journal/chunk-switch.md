@@ -1,0 +1,49 @@
+# When a writer leaves a late pipeline
+
+## Problem
+
+A paused server, or one whose disk stalls, closes no connection. The writer sees only a late acknowledgement, and must
+move within 500 ms. But every switch costs a chunk for good and adds three replica creations, so a fixed short timeout
+turns a slow cluster into a slower one.
+
+## Decision
+
+- The timeout is `max(200 ms, 2 * mean + 4 * deviation)` of the acknowledgement waits of all writers on the loop. It
+  is counted in 50 ms ticks with capped steps, so the client's own pause is not a delay. It doubles after a switch, and
+  a token bucket allows three switches and then one per 10 s.
+- At half of the timeout the writer queries the three members. The suspect is a member that does not answer, or that
+  holds nothing after the acknowledged packets. Suspicion is shared by the client's writers and expires after 10 s.
+- The writer switches only to a less suspected reserve that is not its last, and creates one if there is none. After
+  1 s without any acknowledgement, any reserve will do.
+
+## Measurements
+
+Simulated, not real: production classes on the simulator's default network and disks, where a healthy flush takes up to
+4 ms. 40 feeds flush 4,000 bytes per second for 60 s into 64 KiB chunks, open loop; the fault starts at 10 s; 6 seeds.
+Each cell is the worst flush wait in ms, with one client for all feeds / one client per feed.
+
+| fault | chunk servers | A: suspect all three | B: A and the probe | C: B and early end of a creation |
+|---|---|---|---|---|
+| server killed | 6 | 4 / 4 | 4 / 4 | 4 / 4 |
+| leader killed or paused | 6 | 4 / 4 | 4 / 4 | 4 / 4 |
+| server paused or cut off | 6 | 204 / 203 | 203 / 203 | 203 / 203 |
+| disk stalled | 6 | 252 / 453 | 203 / 453 | 203 / 253 |
+| server paused | 5 | 653 / 653 | 253 / 254 | 253 / 254 |
+| disk stalled | 5 | 652 / 653 | 253 / 453 | 253 / 253 |
+| every disk operation takes 50 to 200 ms | 6 | 316 / 399 | 396 / 398 | 396 / 398 |
+
+A was the first version. It is enough with six servers, where the next reserve is disjoint from the active chunk. With
+five, as after one crash in a cluster of six, every pipeline contains one of the three suspects, so no reserve looked
+better and the replacement often contained the paused server again: its creation ran into a 400 ms timeout.
+
+B left one case. A stalled disk keeps its heartbeats, so the leader still places chunks on it, and a writer whose
+suspicion had expired waited for a creation on the very server that it had just found to be late. C ends that attempt.
+
+A feed uses 6.0 chunks without a fault, reserves included. With C it uses 7.5 when one of six servers fails, 6.5 in the
+slow cluster, and 6.6 when all disks stall for 800 ms. The probe made the slow cluster's worst wait longer for the
+shared client (316 to 396 ms); the cause was not investigated.
+
+## Not tried
+
+Sending a late packet to two pipelines at once would hide the timeout completely, but doubles the load exactly when the
+cluster is slow. The 200 ms floor has not been tuned on real disks.
