@@ -33,6 +33,7 @@ out the network and protobuf parsing. The machine was a 32-core VM that other jo
 | one loop per replica | 936 M | 8 / 4 | 9 to 12 | 79 s / 146 s |
 | one loop per replica | 46.8 M | 8 | 70 to 86 | 11.0, 8.7, 14.2 s |
 | three loops per run (alternating with the row above) | 46.8 M | 8 | 70 to 86 | 4.2, 4.8, 9.0 s |
+| three loops per run | 936 M | 8 | 50 to 85 | 63 s |
 
 The table takes 9.3 bytes per chunk. Creating the entries of 5.2 M files takes 1.3 to 1.5 s, on the loop, after an image
 is loaded.
@@ -42,6 +43,8 @@ from 4 to 8 threads, which speaks against lock contention. The likely cause, not
 dependent cache misses per replica: key, value, entry, array header, word. Splitting a run into a lookup loop, a load
 loop and an update loop lets the misses of different replicas overlap, and is about twice as fast. Transparent huge pages
 gave 11.9 s against 13.1 s for 93.6 M replicas in one pair of runs, which is within the noise.
+
+The 30 s target is not met by these figures, and the last version has not run on an idle machine.
 
 Not tried: a page of entries indexed by file id in place of the hash map, and one array per page of files. Together they
 would remove three of the five misses.

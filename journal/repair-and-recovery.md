@@ -31,6 +31,8 @@ These choices come from reasoning about the protocol, not from measurements.
 - The first version reconciled a chunk on every report. A fence that cannot store its version is answered by an
   unchanged report, which would have repeated the fence at network speed. Repeated reports are now ignored.
 - A fence answer still counted as a holder after the replica's disk had failed. A `REMOVED` report now drops it.
+- The simulator found a recovery that stayed stuck with three servers, two of which could not store the new version:
+  no copy target was left. Such replicas are now fenced again, and may be replaced.
 
 ## Known limits
 
