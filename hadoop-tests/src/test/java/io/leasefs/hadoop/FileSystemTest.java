@@ -1,0 +1,264 @@
+package io.leasefs.hadoop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.hadoop.fs.CreateFlag.APPEND;
+import static org.apache.hadoop.fs.CreateFlag.CREATE;
+import static org.apache.hadoop.fs.CreateFlag.OVERWRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.InvalidPathException;
+import org.apache.hadoop.fs.LeaseRecoverable;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.test.LambdaTestUtils;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The behavior that the contract suites leave open or do not reach. */
+final class FileSystemTest {
+    private final Path directory = new Path("/behavior");
+    private final Path file = new Path(directory, "file");
+    private final Path otherFile = new Path(directory, "other");
+
+    private FileSystem fileSystem;
+
+    @BeforeEach
+    void openFileSystem() throws IOException {
+        fileSystem = createFileSystem();
+        fileSystem.mkdirs(directory);
+    }
+
+    @AfterEach
+    void closeFileSystem() throws IOException {
+        fileSystem.delete(directory, true);
+        fileSystem.close();
+    }
+
+    @Test
+    void makesBytesVisibleOnHflushButNotOnFlush() throws IOException {
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.writeBytes("first");
+            output.hflush();
+            output.writeBytes("second");
+            output.flush();
+            assertThat(readText(file)).isEqualTo("first");
+            output.hsync();
+            assertThat(fileSystem.listStatus(directory)[0].getLen()).isEqualTo(11);
+            assertThat(readText(file)).isEqualTo("firstsecond");
+        }
+    }
+
+    @Test
+    void fencesWriterOnLeaseRecovery() throws Exception {
+        var recoverable = (LeaseRecoverable) fileSystem;
+        try (FileSystem staleFileSystem = createFileSystem()) {
+            FSDataOutputStream staleOutput = staleFileSystem.create(file);
+            staleOutput.writeBytes("flushed");
+            staleOutput.hsync();
+            staleOutput.writeBytes("unflushed");
+            assertThat(recoverable.isFileClosed(file)).isFalse();
+            assertThatThrownBy(() -> fileSystem.append(file)).isInstanceOf(IOException.class);
+
+            LambdaTestUtils.await(60_000, 10, () -> recoverable.recoverLease(file));
+
+            assertThat(recoverable.isFileClosed(file)).isTrue();
+            assertThatThrownBy(staleOutput::hsync).isInstanceOf(IOException.class);
+            assertThatThrownBy(staleOutput::close).isInstanceOf(IOException.class);
+        }
+        try (FSDataOutputStream output = fileSystem.append(file)) {
+            assertThat(output.getPos()).isEqualTo(7);
+            output.writeBytes("+appended");
+        }
+        assertThat(readText(file)).isEqualTo("flushed+appended");
+    }
+
+    @Test
+    void closesOpenOutputsWithFileSystem() throws IOException {
+        try (FileSystem writerFileSystem = createFileSystem()) {
+            writerFileSystem.create(file).writeBytes("never flushed");
+        }
+        assertThat(readText(file)).isEqualTo("never flushed");
+        assertThat(((LeaseRecoverable) fileSystem).isFileClosed(file)).isTrue();
+    }
+
+    @Test
+    void honorsEveryCombinationOfCreateFlags() throws IOException {
+        assertThatThrownBy(() -> writeText(file, "a", APPEND)).isInstanceOf(FileNotFoundException.class);
+        assertThatThrownBy(() -> writeText(file, "a", OVERWRITE)).isInstanceOf(FileNotFoundException.class);
+        assertThatThrownBy(() -> writeText(file, "a", APPEND, OVERWRITE)).isInstanceOf(IllegalArgumentException.class);
+        writeText(file, "a", CREATE, APPEND);
+        writeText(file, "b", CREATE, APPEND);
+        writeText(file, "c", APPEND);
+        assertThatThrownBy(() -> writeText(file, "d", CREATE)).isInstanceOf(FileAlreadyExistsException.class);
+        assertThat(readText(file)).isEqualTo("abc");
+        writeText(file, "e", OVERWRITE);
+        assertThat(readText(file)).isEqualTo("e");
+        writeText(file, "f", CREATE, OVERWRITE, CreateFlag.SYNC_BLOCK);
+        assertThat(readText(file)).isEqualTo("f");
+    }
+
+    @Test
+    void refusesMissingParentWithoutRecursion() throws IOException {
+        Path child = new Path(file, "child");
+        assertThatThrownBy(() -> fileSystem.createFile(child).build()).isInstanceOf(FileNotFoundException.class);
+        writeText(file, "a", CREATE);
+        assertThatThrownBy(() -> fileSystem.createFile(child).build()).isInstanceOf(ParentNotDirectoryException.class);
+    }
+
+    @Test
+    void renamesAsHdfsDoes() throws IOException {
+        writeText(file, "a", CREATE);
+        writeText(otherFile, "b", CREATE);
+        assertThat(fileSystem.rename(file, otherFile)).isFalse();
+        assertThat(fileSystem.rename(file, new Path(directory, "missing/file"))).isFalse();
+        assertThat(fileSystem.rename(directory, directory)).isFalse();
+        assertThat(fileSystem.rename(directory, new Path(directory, "child"))).isFalse();
+        assertThat(fileSystem.rename(new Path("/"), directory)).isFalse();
+        assertThat(fileSystem.rename(file, file)).isTrue();
+        assertThat(fileSystem.rename(file, directory)).isTrue();
+        assertThat(readText(file) + readText(otherFile)).isEqualTo("ab");
+    }
+
+    @Test
+    void neverDeletesRoot() throws IOException {
+        assertThat(fileSystem.delete(new Path("/"), true)).isFalse();
+        assertThatThrownBy(() -> fileSystem.delete(new Path("/"), false))
+                .isInstanceOf(PathIsNotEmptyDirectoryException.class);
+        assertThat(fileSystem.exists(directory)).isTrue();
+    }
+
+    @Test
+    void servesFileContext() throws IOException {
+        Configuration configuration = SharedCluster.createConfiguration();
+        configuration.set("fs.AbstractFileSystem.leasefs.impl", "io.leasefs.hadoop.LeaseFsAbstractFileSystem");
+        FileContext context = FileContext.getFileContext(URI.create("leasefs://context"), configuration);
+        context.mkdir(directory, null, false);
+        assertThatThrownBy(() -> context.mkdir(new Path(file, "child"), null, false))
+                .isInstanceOf(FileNotFoundException.class);
+        try (FSDataOutputStream output = context.create(file, EnumSet.of(CREATE))) {
+            output.writeBytes("new");
+        }
+        writeText(otherFile, "old", CREATE);
+        assertThatThrownBy(() -> context.rename(file, otherFile)).isInstanceOf(FileAlreadyExistsException.class);
+        assertThatThrownBy(() -> context.rename(file, file)).isInstanceOf(FileAlreadyExistsException.class);
+        context.rename(file, otherFile, Options.Rename.OVERWRITE);
+        assertThat(readText(otherFile)).isEqualTo("new");
+        assertThat(RemoteIterators.toList(context.listStatus(directory)))
+                .extracting(FileStatus::getPath)
+                .containsExactly(new Path("leasefs://context/behavior/other"));
+    }
+
+    @Test
+    void readsAcrossChunksAndReportsTheirLocations() throws IOException {
+        byte[] expectedBytes = new byte[2 * SharedCluster.CHUNK_SIZE_BYTES + 12_345];
+        new Random(1).nextBytes(expectedBytes);
+        long initialBytesRead = getStatistic("bytesRead");
+        long initialBytesWritten = getStatistic("bytesWritten");
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.write(expectedBytes);
+        }
+        try (FSDataInputStream input = fileSystem.open(file)) {
+            ByteBuffer buffer = ByteBuffer.allocateDirect(expectedBytes.length);
+            input.readFully(0, buffer);
+            assertThat(buffer.flip().mismatch(ByteBuffer.wrap(expectedBytes))).isNegative();
+            assertThat(getStatistic("bytesRead") - initialBytesRead).isEqualTo(expectedBytes.length);
+            assertThatThrownBy(() -> input.readFully(expectedBytes.length - 1, ByteBuffer.allocate(2)))
+                    .isInstanceOf(EOFException.class);
+            assertThat(input.getPos()).isZero();
+        }
+        assertThat(getStatistic("bytesWritten") - initialBytesWritten).isEqualTo(expectedBytes.length);
+
+        long endOffset = 0;
+        for (BlockLocation location :
+                fileSystem.listLocatedStatus(directory).next().getBlockLocations()) {
+            assertThat(location.getOffset()).isEqualTo(endOffset);
+            assertThat(location.getLength()).isBetween(1L, (long) SharedCluster.CHUNK_SIZE_BYTES);
+            assertThat(location.getHosts()).isNotEmpty().containsOnly("127.0.0.1");
+            endOffset += location.getLength();
+        }
+        assertThat(endOffset).isEqualTo(expectedBytes.length);
+        assertThat(fileSystem.getFileBlockLocations(file, endOffset, 1)).isEmpty();
+        FsStatus status = fileSystem.getStatus();
+        assertThat(status.getRemaining()).isBetween(1L, status.getCapacity());
+    }
+
+    @Test
+    void listsDirectoryOfSeveralPages() throws IOException {
+        List<String> expectedNames =
+                IntStream.range(10_000, 12_500).mapToObj(Integer::toString).toList();
+        expectedNames.parallelStream()
+                .forEach(name -> LambdaTestUtils.eval(() -> fileSystem.mkdirs(new Path(directory, name))));
+        long initialReadCount = getStatistic("readOps");
+        assertThat(fileSystem.listStatus(directory))
+                .extracting(status -> status.getPath().getName())
+                .isEqualTo(expectedNames);
+        assertThat(getStatistic("readOps") - initialReadCount).isGreaterThan(1);
+    }
+
+    @Test
+    void resolvesRelativeAndUnusualNames() throws IOException {
+        fileSystem.setWorkingDirectory(directory);
+        Path relativePath = new Path(null, null, "./12:00 50% \u00e9?#.ts");
+        writeText(relativePath, "a", CREATE);
+        Path listedPath = fileSystem.listStatus(directory)[0].getPath();
+        assertThat(listedPath).hasToString("leasefs://test_label/behavior/12:00 50% \u00e9?#.ts");
+        assertThat(readText(listedPath)).isEqualTo("a");
+        assertThatThrownBy(() -> fileSystem.mkdirs(new Path("a\nb"))).isInstanceOf(InvalidPathException.class);
+        assertThatThrownBy(() -> fileSystem.mkdirs(new Path("leasefs://other/a")))
+                .hasMessageContaining("Wrong FS");
+    }
+
+    @Test
+    void namesMissingConfigurationFile() {
+        var configuration = new Configuration();
+        configuration.set("fs.leasefs.config", "/missing/client.properties");
+        assertThatThrownBy(() -> FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, configuration))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("/missing/client.properties");
+    }
+
+    private static FileSystem createFileSystem() throws IOException {
+        return FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, SharedCluster.createConfiguration());
+    }
+
+    private static long getStatistic(String name) {
+        return FileSystem.getGlobalStorageStatistics().get("leasefs").getLong(name);
+    }
+
+    private void writeText(Path path, String text, CreateFlag flag, CreateFlag... otherFlags) throws IOException {
+        try (FSDataOutputStream output =
+                fileSystem.create(path, null, EnumSet.of(flag, otherFlags), 4096, (short) 3, 0, null)) {
+            output.writeBytes(text);
+        }
+    }
+
+    private String readText(Path path) throws IOException {
+        try (FSDataInputStream input = fileSystem.open(path)) {
+            return new String(input.readAllBytes(), UTF_8);
+        }
+    }
+}
