@@ -41,3 +41,16 @@ Two cores at 10,000 edits/s were saturated: p99 was 322 ms, 6 kills caused 6 ele
 member needed about 25 s to load and catch up. That run timed out before it printed its gaps.
 
 On 32 cores, 20,000 edits/s had a p99 of 28 ms, and 80,000 edits/s were sustained for 13 s at a p99 of 104 ms.
+
+## Split votes
+
+On a full local cluster (nine processes, load average 55 to 70 from other work), one Java client made a directory each
+millisecond, and the gap was its longest call. In the first run one of 12 failovers split the vote and took over 1 s:
+JRaft grants the pre-votes of two members that time out together. `PreVoteArbiter` now lets only one of them pass.
+
+| Version | SIGKILL, 6 times (ms) | SIGSTOP, 6 times (ms) | Split votes |
+|---|---|---|---|
+| without the arbiter | 644 to 1,027 | 344 to 849 | 1 |
+| with it | 600 to 900 | 368 to 840 | 0 |
+
+The arbiter withheld pre-votes in the second run (8 log lines), but one run each is too few to measure its gain.

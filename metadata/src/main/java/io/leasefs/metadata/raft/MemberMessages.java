@@ -79,9 +79,10 @@ final class MemberMessages {
     }
 
     static boolean passesGate(RequestVoteRequest request, VoteGate gate) {
-        return gate.allowsVoteRequest(
-                request.getPreVote(),
-                request.getTerm(),
-                new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+        return gate.allowsVoteRequest(request.getPreVote(), request.getTerm(), getCandidatePosition(request));
+    }
+
+    static LogPosition getCandidatePosition(RequestVoteRequest request) {
+        return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     }
 }

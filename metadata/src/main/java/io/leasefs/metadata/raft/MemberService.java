@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
@@ -140,7 +141,7 @@ final class MemberService implements AutoCloseable {
             case RequestVoteRequest vote when !vote.getPreVote() -> node.handleRequestVoteRequest(vote);
             // JRaft would grant it whenever one follower lags by an election timeout, though the quorum is intact.
             case RequestVoteRequest _ when node.isLeader(false) -> createRefusal("this member leads");
-            case RequestVoteRequest preVote -> node.handlePreVoteRequest(preVote);
+            case RequestVoteRequest preVote -> answerPreVote(node, member.getArbiter(), preVote);
             case TimeoutNowRequest timeoutNow -> node.handleTimeoutNowRequest(timeoutNow, reply);
             case GetFileRequest getFile -> {
                 if (getFile.getOffset() == 0 && getFile.getFilename().equals(ImageStore.IMAGE_FILE)) {
@@ -154,6 +155,18 @@ final class MemberService implements AutoCloseable {
             }
             default -> createRefusal("the message is not a request");
         };
+    }
+
+    private static Message answerPreVote(NodeImpl node, PreVoteArbiter arbiter, RequestVoteRequest request) {
+        if (arbiter.outranksCandidate(
+                request.getServerId(), MemberMessages.getCandidatePosition(request), System.nanoTime())) {
+            return createRefusal("this member is a better candidate");
+        }
+        Message response = node.handlePreVoteRequest(request);
+        if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+            arbiter.recordGrant(System.nanoTime());
+        }
+        return response;
     }
 
     private static Message createRefusal(String reason) {

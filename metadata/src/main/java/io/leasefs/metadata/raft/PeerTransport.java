@@ -14,9 +14,11 @@ final class PeerTransport implements AutoCloseable {
     private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
     private final VoteGate gate;
+    private final PreVoteArbiter arbiter;
     private final ImmutableMap<String, PeerChannel> channelsByAddress;
 
-    PeerTransport(MemberContext context, VoteGate gate) {
+    PeerTransport(MemberContext context, VoteGate gate, PreVoteArbiter arbiter) {
+        this.arbiter = arbiter;
         this.gate = gate;
         channelsByAddress = Maps.toMap(
                 context.getPeerAddresses(),
@@ -31,6 +33,12 @@ final class PeerTransport implements AutoCloseable {
         // A member that cannot win an election has no leader's requests to send, so only votes need the gate.
         if (request instanceof RequestVoteRequest vote && !MemberMessages.passesGate(vote, gate)) {
             return CompletableFuture.failedFuture(new IOException("the vote gate forbids this candidacy"));
+        }
+        if (request instanceof RequestVoteRequest vote
+                && vote.getPreVote()
+                && !arbiter.tryStartCandidacy(
+                        vote.getServerId(), MemberMessages.getCandidatePosition(vote), System.nanoTime())) {
+            return CompletableFuture.failedFuture(new IOException("this member supports another candidate"));
         }
         return channel.sendRequest(request, timeoutMillis);
     }

@@ -31,6 +31,7 @@ final class RaftMember implements AutoCloseable {
     private final MemberContext context;
     private final StoredState state;
     private final VoteGate gate;
+    private final PreVoteArbiter arbiter = new PreVoteArbiter(System.nanoTime());
     private final PeerTransport transport;
     private final ImageScheduler imageScheduler;
     private final AdmissionControl admissionControl;
@@ -46,7 +47,7 @@ final class RaftMember implements AutoCloseable {
         this.context = context;
         state = StoredState.openState(context, stateMachine);
         gate = new VoteGate(context.address(), context.getPeerAddresses(), state.getCondition());
-        transport = new PeerTransport(context, gate);
+        transport = new PeerTransport(context, gate, arbiter);
         imageScheduler = new ImageScheduler(context, state.getImageStore());
         admissionControl = new AdmissionControl(context, imageScheduler);
         admissionControl.measureDiskSpace();
@@ -92,6 +93,10 @@ final class RaftMember implements AutoCloseable {
 
     VoteGate getGate() {
         return gate;
+    }
+
+    PreVoteArbiter getArbiter() {
+        return arbiter;
     }
 
     AdmissionControl getAdmissionControl() {
