@@ -4,10 +4,9 @@ import io.leasefs.verification.simulation.SimulatedLogMember.StoredState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 
 /** Applies one fault to one node, within the {@link FaultBudget}, and ends it after a given time. */
 final class FaultInjector {
@@ -16,9 +15,11 @@ final class FaultInjector {
     private final SimulatedNetwork network;
     private final FaultBudget budget;
     private final RunStatistics statistics;
-    private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+    private final Map<Integer, Runnable> pendingRepairs = new TreeMap<>();
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final Map<SimulatedLogMember, StoredState> logSnapshots = new HashMap<>();
+    private int faultCount;
+    private boolean isActive = true;
 
     FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
         this.cluster = cluster;
@@ -37,26 +38,44 @@ final class FaultInjector {
         }
     }
 
-    void injectFault(FaultKind kind, SimulatedNode node, Duration duration) {
-        Runnable repair = startFault(kind, node, duration);
-        // The wrapper has its own identity, so equal repairs of overlapping faults stay distinct.
-        Runnable pendingRepair = () -> repair.run();
-        pendingRepairs.add(pendingRepair);
-        scheduler.schedule(duration.toNanos(), () -> {
-            if (pendingRepairs.remove(pendingRepair)) {
-                pendingRepair.run();
+    boolean isActive() {
+        return isActive;
+    }
+
+    /** Runs {@code task} after {@code delayNanos}, unless the faults have ended by then. */
+    void scheduleWhileActive(long delayNanos, Runnable task) {
+        scheduler.schedule(delayNanos, () -> {
+            if (isActive) {
+                task.run();
             }
         });
+    }
+
+    void injectFault(FaultKind kind, SimulatedNode node, Duration duration) {
+        scheduleRepair(startFault(kind, node, duration), duration);
         statistics.countEvent("fault " + kind);
+    }
+
+    void injectDiskRemoval(SimulatedChunkServer server, SimulatedDisk disk, Duration duration) {
+        scheduleRepair(damageDisk(FaultKind.DISK_REMOVAL, server, disk), duration);
+        statistics.countEvent("fault " + FaultKind.DISK_REMOVAL);
     }
 
     /** Ends every fault, replaces failed disks and starts every node that is down. */
     void repairAll() {
-        var repairs = List.copyOf(pendingRepairs);
-        pendingRepairs.clear();
-        repairs.forEach(Runnable::run);
+        isActive = false;
+        pendingRepairs.values().forEach(Runnable::run);
         cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+    }
+
+    private void scheduleRepair(Runnable repair, Duration duration) {
+        int faultNumber = faultCount++;
+        pendingRepairs.put(faultNumber, repair);
+        scheduleWhileActive(duration.toNanos(), () -> {
+            pendingRepairs.remove(faultNumber);
+            repair.run();
+        });
     }
 
     /** Returns the action that ends the fault. */
@@ -99,8 +118,10 @@ final class FaultInjector {
                 yield () -> network.setBitFlipProbability(0);
             }
             case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
-            case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_WIPE, DISK_ROLLBACK ->
-                damageDisk(kind, (SimulatedChunkServer) node);
+            case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
+                var server = (SimulatedChunkServer) node;
+                yield damageDisk(kind, server, scheduler.drawElement(server.getDisks()));
+            }
             case ELECTION, LOG_ISOLATION, APPLY_STALL, PROPOSAL_LOSS, LOG_FULL, LOG_ROLLBACK ->
                 disturbLog(kind, (SimulatedMetadataServer) node, duration);
         };
@@ -116,13 +137,13 @@ final class FaultInjector {
         return () -> disk.setFull(false);
     }
 
-    private Runnable damageDisk(FaultKind kind, SimulatedChunkServer server) {
+    private Runnable damageDisk(FaultKind kind, SimulatedChunkServer server, SimulatedDisk disk) {
         if (!budget.tryDamageServer(server)) {
             statistics.countEvent("faults refused by the budget");
             return () -> {};
         }
-        SimulatedDisk disk = scheduler.drawElement(server.getDisks());
         switch (kind) {
+            case DISK_REMOVAL -> disk.wipeDisk();
             case FAILED_SYNC -> disk.failNextSyncs(1 + scheduler.getRandom().nextInt(2));
             case BIT_ROT -> flipReplicaBits(disk);
             case DISK_FAILURE -> disk.setFailed(true);
@@ -130,7 +151,7 @@ final class FaultInjector {
             default -> rollBackDisks(server);
         }
         return () -> {
-            if (disk.isFailed()) {
+            if (disk.needsReplacement()) {
                 replaceDisks(server, List.of(disk));
             }
             server.startProcess();

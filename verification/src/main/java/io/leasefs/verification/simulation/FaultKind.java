@@ -18,6 +18,8 @@ enum FaultKind {
     FAILED_SYNC(SimulatedChunkServer.class),
     BIT_ROT(SimulatedChunkServer.class),
     DISK_FAILURE(SimulatedChunkServer.class),
+    /** Empties a data directory under a running server. */
+    DISK_REMOVAL(SimulatedChunkServer.class),
     DISK_WIPE(SimulatedChunkServer.class),
     DISK_ROLLBACK(SimulatedChunkServer.class),
     ELECTION(SimulatedMetadataServer.class),

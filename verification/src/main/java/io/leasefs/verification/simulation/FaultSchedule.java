@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link ProtocolMoment}, at the
- * next disk operation of a server, or at the writer and all members of one pipeline together.
+ * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences}.
  */
 final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final FaultInjector injector;
+    private final FaultSequences sequences;
     private final List<FaultKind> kinds;
+    private final boolean usesSequences;
     private final List<ProtocolMoment> moments;
     private final List<ProtocolMoment> armedMoments = new ArrayList<>();
     private final long meanGapNanos;
@@ -24,12 +26,13 @@ final class FaultSchedule {
     private final boolean sparesClients;
     private @Nullable SimulatedChunkServer armedServer;
     private int remainingDiskOperationCount;
-    private boolean isActive;
 
     FaultSchedule(SimulatedCluster cluster, RunStatistics statistics) {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
         injector = new FaultInjector(cluster, statistics);
+        sequences = new FaultSequences(cluster, injector);
+        usesSequences = scheduler.drawChance(0.25);
         kinds = drawSubset(FaultKind.values(), scheduler.drawElement(List.of(0.1, 0.25, 0.5, 1.0)));
         moments = drawSubset(ProtocolMoment.values(), 0.4);
         meanGapNanos = scheduler.drawLogUniform(200_000_000, 4_000_000_000L);
@@ -54,13 +57,17 @@ final class FaultSchedule {
     }
 
     void startFaults() {
-        isActive = true;
+
         cluster.getServers().forEach(injector::takeSnapshot);
+        if (usesSequences) {
+            sequences.armLateCreate();
+            sequences.dropEmptyFlushes();
+        }
         scheduleNextFault();
     }
 
     void endFaults() {
-        isActive = false;
+
         armedMoments.clear();
         armedServer = null;
         injector.repairAll();
@@ -73,8 +80,8 @@ final class FaultSchedule {
     }
 
     private void scheduleNextFault() {
-        scheduler.schedule(scheduler.getRandom().nextLong(2 * meanGapNanos), () -> {
-            if (isActive && !kinds.isEmpty()) {
+        injector.scheduleWhileActive(scheduler.getRandom().nextLong(2 * meanGapNanos), () -> {
+            if (!kinds.isEmpty()) {
                 planFault();
                 scheduleNextFault();
             }
@@ -93,6 +100,10 @@ final class FaultSchedule {
             remainingDiskOperationCount = scheduler.getRandom().nextInt(8);
         } else if (choice == 5) {
             injectPipelineFaults(scheduler.drawElement(cluster.getChunkServers()));
+        } else if (choice == 7 && usesSequences) {
+            sequences.isolateOldReplica();
+        } else if (choice == 8 && usesSequences) {
+            sequences.armLateCreate();
         } else if (choice == 6) {
             injectLeaderFault();
         } else {
@@ -106,7 +117,7 @@ final class FaultSchedule {
                 scheduler.writeTrace("MOMENT %s: %s", armedMoments.remove(index), envelope);
                 // The message is either still in transit, or its receiver has just begun to act on it.
                 long delayNanos = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(50_000, 5_000_000);
-                scheduler.schedule(delayNanos, () -> injectAimedFault(envelope));
+                injector.scheduleWhileActive(delayNanos, () -> injectAimedFault(envelope));
                 return;
             }
         }
@@ -121,9 +132,7 @@ final class FaultSchedule {
     }
 
     private void injectAimedFault(Envelope envelope) {
-        if (!isActive) {
-            return;
-        }
+
         SimulatedNode source = cluster.getNode(envelope.source());
         SimulatedNode destination = cluster.getNode(envelope.destination());
         switch (scheduler.getRandom().nextInt(6)) {

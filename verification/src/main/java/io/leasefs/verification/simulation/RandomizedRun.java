@@ -3,6 +3,7 @@ package io.leasefs.verification.simulation;
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.ReportCommand;
 import java.time.Duration;
 import java.util.List;
@@ -114,7 +115,9 @@ public final class RandomizedRun {
         cluster.observeEdits((edit, _) -> statistics.countEvent(
                 "edit " + (edit.hasClientEdit() ? edit.getClientEdit().getOperationCase() : edit.getOperationCase())));
         cluster.getNetwork().observeSends(envelope -> {
-            if (envelope.message() instanceof ReportCommand command) {
+            if (envelope.payloadLength() == Packets.HEADER_BYTES) {
+                statistics.countEvent("empty flush messages");
+            } else if (envelope.message() instanceof ReportCommand command) {
                 statistics.addCount("command fence", command.getFencesCount());
                 statistics.addCount("command delete", command.getDeletesCount());
                 command.getCopiesList()

@@ -80,16 +80,20 @@ public final class SimulatedChunkServer extends SimulatedNode {
         disks.forEach(SimulatedDisk::losePower);
     }
 
-    /** Crashes the process, and replaces {@code replacedDisks} and any failed disk with formatted, empty ones. */
+    /** Crashes the process, and replaces {@code replacedDisks} and any failed or blank disk with formatted, empty ones. */
     public void replaceDisks(List<SimulatedDisk> replacedDisks) {
         crashProcess();
         for (SimulatedDisk disk : disks) {
             disk.clearTransientFaults();
-            if (replacedDisks.contains(disk) || disk.isFailed()) {
+            if (replacedDisks.contains(disk) || disk.needsReplacement()) {
                 disk.wipeDisk();
             }
         }
         formatDisks();
+    }
+
+    static String getReplicaPathPrefix(ChunkId chunkId) {
+        return REPLICA_DIRECTORY + chunkId.fileId() + "_" + chunkId.chunkIndex() + "_";
     }
 
     static void visitReplicaReports(ReportMessage message, BiConsumer<ChunkId, ReplicaState> visitor) {

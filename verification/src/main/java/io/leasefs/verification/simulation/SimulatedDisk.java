@@ -126,7 +126,7 @@ public final class SimulatedDisk {
         isFull = false;
     }
 
-    /** Replaces the disk with a blank, working one. Its process must not be alive. */
+    /** Replaces the disk with a blank, working one. A live process keeps its open files, as after a deletion. */
     public void wipeDisk() {
         scheduler.writeTrace("FAULT wipe disk %s", name);
         root = new SimulatedDirectory();
@@ -185,6 +185,10 @@ public final class SimulatedDisk {
 
     void addUsedBytes(long byteCount) {
         usedBytes += byteCount;
+    }
+
+    boolean needsReplacement() {
+        return isFailed || root.listNames().isEmpty();
     }
 
     boolean isFailed() {

@@ -30,10 +30,12 @@ final class VisiblePrefixChecker implements FileChecker {
 
     @Override
     public void checkBytes(FileModel file, long offset, byte[] bytes) {
-        Segment lastSegment = file.getSegmentAt(offset + bytes.length - 1);
-        for (int index = 0; index < bytes.length; index++) {
+        Segment segment = file.getSegmentAt(offset + bytes.length - 1);
+        for (int index = bytes.length - 1; index >= 0; index--) {
             long position = offset + index;
-            Segment segment = position >= lastSegment.startOffset ? lastSegment : file.getSegmentAt(position);
+            if (position < segment.startOffset) {
+                segment = file.getSegmentAt(position);
+            }
             if (bytes[index] != segment.getByte(position)) {
                 throw new InvariantViolation(
                         NAME, "a reader got a byte at offset %d that %s did not write".formatted(position, segment));

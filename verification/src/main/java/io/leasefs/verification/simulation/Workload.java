@@ -16,6 +16,9 @@ final class Workload {
     /** After this many bytes, writes are small, which bounds the cost of a seed. */
     private static final long WRITE_BUDGET_BYTES = 1 << 20;
 
+    /** Writers that compete for this buffer send unflushed bytes early, and then empty flush packets. */
+    private static final long SMALL_CLIENT_BUFFER_BYTES = 70_000;
+
     private static final List<String> NAMES = List.of("a", "b", "c");
 
     private final SimulatedCluster cluster;
@@ -46,7 +49,9 @@ final class Workload {
         int clientCount = scheduler.getRandom().nextInt(2, 5);
         for (int index = 0; index < clientCount; index++) {
             SimulatedClient client = cluster.createClient(this::drawConfig);
-            int writerCount = scheduler.getRandom().nextInt(2) + (index == 0 ? 1 : 0);
+            int writerCount = scheduler.drawElement(List.of(0, 0, 1, 2))
+                    + (index == 0 ? 1 : 0)
+                    + (client.getConfig().clientBufferBytes() == SMALL_CLIENT_BUFFER_BYTES ? 1 : 0);
             int readerCount = scheduler.getRandom().nextInt(2) + (index == 1 ? 1 : 0);
             int namespaceActorCount = scheduler.getRandom().nextInt(2);
             client.observeStarts(process -> {
@@ -155,7 +160,7 @@ final class Workload {
         return config.withOperationTimeout(timeout)
                 .withFlushTimeout(timeout)
                 .withStreamBufferBytes(scheduler.drawElement(List.of(100_000L, 16L << 20)))
-                .withClientBufferBytes(scheduler.drawElement(List.of(300_000L, 64L << 20, 64L << 20)))
+                .withClientBufferBytes(scheduler.drawElement(List.of(SMALL_CLIENT_BUFFER_BYTES, 300_000L, 64L << 20)))
                 .withReadAheadBytes(scheduler.drawElement(List.of(0L, 8L << 20)));
     }
 }

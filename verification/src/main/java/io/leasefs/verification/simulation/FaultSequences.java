@@ -1,0 +1,129 @@
+package io.leasefs.verification.simulation;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.PipelineRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Series of faults, with random targets and timing, whose order independent draws would almost never produce. */
+final class FaultSequences {
+    /** A create request that is held, so that its writer makes another attempt at the same chunk. */
+    private record HeldCreate(ChunkId chunkId, SimulatedChunkServer server, MessageRule rule) {}
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final FaultInjector injector;
+    private boolean isLateCreateArmed;
+    private @Nullable HeldCreate heldCreate;
+
+    FaultSequences(SimulatedCluster cluster, FaultInjector injector) {
+        this.cluster = cluster;
+        this.injector = injector;
+        scheduler = cluster.getScheduler();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (isLateCreateArmed && envelope.message() instanceof PipelineRequest request && request.hasCreate()) {
+                holdCreate(envelope, request.getCreate());
+            }
+        });
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            for (SimulatedDisk disk : server.getDisks()) {
+                disk.observeOperations(operation -> observeOperation(server, disk, operation));
+            }
+        }
+    }
+
+    /**
+     * Leaves a rolled-back replica as the only one of an open chunk that answers, while its writer is gone and the
+     * other members stay away, often for long enough to be declared dead.
+     */
+    void isolateOldReplica() {
+        List<FileInode> files = cluster.listFiles().stream()
+                .filter(file -> !file.getOpenChunks().isEmpty())
+                .toList();
+        if (files.isEmpty()) {
+            return;
+        }
+        FileInode file = scheduler.drawElement(files);
+        AddChunk chunk = file.getOpenChunks().getFirst();
+        var members = new ArrayList<>(cluster.getMembers(chunk));
+        if (members.isEmpty()) {
+            return;
+        }
+        SimulatedChunkServer oldMember = members.remove(scheduler.getRandom().nextInt(members.size()));
+        injector.takeSnapshot(oldMember);
+        injector.scheduleWhileActive(scheduler.drawLogUniform(10_000_000, 1_000_000_000), () -> {
+            crashWriter(file.id());
+            injector.injectFault(FaultKind.DISK_ROLLBACK, oldMember, drawMillis(5, 500));
+            for (SimulatedChunkServer member : members) {
+                FaultKind kind = scheduler.drawElement(List.of(FaultKind.CRASH, FaultKind.POWER_LOSS, FaultKind.PAUSE));
+                injector.injectFault(kind, member, drawMillis(2_000, 40_000));
+            }
+        });
+    }
+
+    /**
+     * Delivers the create request of a failed attempt after the server has lost the replica of the successful one
+     * with a disk. The server then holds an empty, continuous replica of a chunk that has committed bytes.
+     */
+    void armLateCreate() {
+        isLateCreateArmed = heldCreate == null && cluster.getOptions().diskCount() > 1;
+    }
+
+    /** Breaks pipelines at their empty flush packets, which are rare and which a resend must not omit. */
+    void dropEmptyFlushes() {
+        cluster.getNetwork()
+                .dropMessages(envelope -> envelope.payloadLength() == Packets.HEADER_BYTES
+                        && injector.isActive()
+                        && scheduler.drawChance(0.2));
+    }
+
+    private void holdCreate(Envelope envelope, CreateReplica create) {
+        FileInode file = cluster.getCommittedState().getNamespace().findLiveFile(create.getFileId());
+        if (file == null || !file.getOpenChunks().isEmpty() || !injector.isActive() || scheduler.drawChance(0.5)) {
+            return;
+        }
+        isLateCreateArmed = false;
+        scheduler.writeTrace("FAULT hold %s", envelope);
+        MessageRule rule = cluster.getNetwork().holdMessages(envelope::equals);
+        heldCreate = new HeldCreate(
+                new ChunkId(create.getFileId(), create.getChunkIndex()),
+                (SimulatedChunkServer) cluster.getNode(envelope.destination()),
+                rule);
+        scheduler.schedule(drawMillis(2_000, 3_000).toNanos(), () -> {
+            rule.removeRule();
+            heldCreate = null;
+        });
+    }
+
+    private void observeOperation(SimulatedChunkServer server, SimulatedDisk disk, SimulatedDisk.Operation operation) {
+        HeldCreate create = heldCreate;
+        if (create != null
+                && create.server.equals(server)
+                && operation.type() == SimulatedDisk.Operation.Type.WRITE
+                && operation.path().startsWith(SimulatedChunkServer.getReplicaPathPrefix(create.chunkId))) {
+            heldCreate = null;
+            injector.scheduleWhileActive(scheduler.drawLogUniform(20_000_000, 500_000_000), () -> {
+                crashWriter(create.chunkId.fileId());
+                injector.injectDiskRemoval(server, disk, drawMillis(5_000, 20_000));
+            });
+        }
+    }
+
+    private void crashWriter(long fileId) {
+        FileInode file = cluster.getCommittedState().getNamespace().findLiveFile(fileId);
+        if (file != null) {
+            cluster.findLeaseHolder(file)
+                    .ifPresent(writer -> injector.injectFault(FaultKind.CRASH, writer, drawMillis(5, 2_000)));
+        }
+    }
+
+    private Duration drawMillis(int minimum, int maximum) {
+        return Duration.ofMillis(scheduler.getRandom().nextInt(minimum, maximum));
+    }
+}
