@@ -43,6 +43,10 @@ A feed uses 6.0 chunks without a fault, reserves included. With C it uses 7.5 wh
 slow cluster, and 6.6 when all disks stall for 800 ms. The probe made the slow cluster's worst wait longer for the
 shared client (316 to 396 ms); the cause was not investigated.
 
+One run of C on real processes (6 chunk servers on one disk of a busy 32-core VM, 50 feeds of 32 KiB every 500 ms, open
+loop, 6 s per fault) gave worst waits of 18 ms without a fault, 220 ms with a chunk server paused, 76 ms with one
+killed, and 28 ms with the leader killed.
+
 ## Not tried
 
 Sending a late packet to two pipelines at once would hide the timeout completely, but doubles the load exactly when the

@@ -1,6 +1,6 @@
 # Threads, memory and retries in the client
 
-These choices were made by reasoning about the costs. Only the chosen option was built.
+These choices were made by reasoning about the costs. Only the chosen option was built, and measured at the end.
 
 ## Who copies the bytes
 
@@ -36,3 +36,19 @@ All of them postdate the start of the call, which is what linearizability needs.
 
 Every cached extent, sealed ones too, is cut at a length that was visible in its own epoch. A sealed extent can reach
 past the last flush point, recovery cuts it there, and an append then puts other bytes at those offsets.
+
+## First measurements
+
+Real processes on loopback: 3 metadata and 6 chunk servers on one disk of a 32-core VM, whose load average was about 70
+from other work. The rates are therefore lower bounds, and the CPU times say more. One stream, 1 GiB files, three files
+in each of two runs; CPU times are from the second run and leave out its first file, which includes JIT compilation.
+
+| operation | MB/s | CPU s per GiB, caller | CPU s per GiB, client loops |
+|---|---|---|---|
+| write in 1 MiB calls, then close | 107 to 221 | 0.16 to 0.23 | 0.9 to 1.0 |
+| cached read in 1 MiB calls | 368 to 1,138 | 0.14 to 0.18 | 0.5 to 0.6 |
+| cached read in 8 KiB calls | 574 to 1,255 | 0.15 to 0.18 | 0.6 |
+
+A stream uses one loop, so these costs cap it near 1.1 GB/s for writes and 2 GB/s for reads. The loop is the limit for a
+single reader; spreading its blocks over several loops has not been tried. The write loop's time includes the copies of
+writes that were pushed back.
