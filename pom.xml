@@ -154,6 +154,9 @@
             <systemPropertyVariables>
               <leasefs.home>${maven.multiModuleProjectDirectory}</leasefs.home>
             </systemPropertyVariables>
+            <environmentVariables>
+              <LEASEFS_SKIP_BUILD>1</LEASEFS_SKIP_BUILD>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -1,0 +1,133 @@
+package io.leasefs.cli;
+
+import io.leasefs.cli.cluster.ClusterCommand;
+import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
+import io.leasefs.cli.node.ChunkServerCommand;
+import io.leasefs.cli.node.MetadataServerCommand;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code leasefs} command. Exit status is 0 for success, 1 for failure and 2 for wrong usage. */
+@Command(
+        name = "leasefs",
+        description = "LeaseFS is a replicated file system for large, append-written files.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "",
+            "Sizes read like 4MiB, durations like 10s. Exit status is 0 for success, 1 for failure and 2 for wrong"
+                    + " usage. Run 'leasefs COMMAND --help' for a command's options."
+        })
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoHelpEntry.class,
+            ClusterCommand.class,
+            MetadataServerCommand.class,
+            ChunkServerCommand.class,
+            BenchHelpEntry.class);
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            order = Integer.MAX_VALUE - 1,
+            description = "The configuration file. Client commands default to LEASEFS_CONFIG, then to"
+                    + " ~/.leasefs/cluster/client.properties.")
+    @Nullable
+    Path configFile;
+
+    @Option(
+            names = "--help",
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            order = Integer.MAX_VALUE,
+            description = "Print this help and exit.")
+    boolean isHelpRequested;
+
+    /** bin/leasefs runs this command from the benchmarks module. */
+    @Command(name = "demo", description = "Record feeds on a temporary cluster while nodes fail, and verify them.")
+    static final class DemoHelpEntry {}
+
+    /** bin/leasefs runs this command from the benchmarks module. */
+    @Command(name = "bench", description = "Run a benchmark.")
+    static final class BenchHelpEntry {}
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    private static CommandLine createCommandLine(String[] arguments) {
+        var commandLine = new CommandLine(new Main());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        return commandLine
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .registerConverter(Duration.class, text -> convertValue(() -> Units.parseDuration(text)))
+                .registerConverter(Long.class, text -> convertValue(() -> Units.parseSize(text)))
+                .registerConverter(FilePath.class, text -> convertValue(() -> FilePath.parse(text)))
+                .setParameterExceptionHandler((error, _) -> handleUsageError(error))
+                .setExecutionExceptionHandler((error, _, _) -> handleFailure(error));
+    }
+
+    /** Picocli reflects on every subcommand that is added, so a command line that starts with one gets only it. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            if (arguments.length > 0
+                    && arguments[0].equals(
+                            subcommand.getAnnotation(Command.class).name())) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
+    }
+
+    private static <T> T convertValue(Callable<T> parser) throws Exception {
+        try {
+            return parser.call();
+        } catch (IllegalArgumentException | LeaseFsException error) {
+            throw new TypeConversionException(error.getMessage());
+        }
+    }
+
+    private static int handleUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        System.err.println("leasefs: " + error.getMessage());
+        if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
+            command.usage(System.err);
+        } else {
+            System.err.printf(
+                    "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int handleFailure(Exception error) {
+        if (error instanceof BrokenPipeException) {
+            return ExitCode.OK;
+        }
+        LoggerFactory.getLogger(Main.class).debug("Command failed", error);
+        ErrorMessages.printError(error);
+        return ExitCode.SOFTWARE;
+    }
+}

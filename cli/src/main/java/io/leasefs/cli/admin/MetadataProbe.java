@@ -1,0 +1,101 @@
+package io.leasefs.cli.admin;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends single requests to chosen metadata servers. Unlike a client, it needs no leader and never retries. */
+public final class MetadataProbe implements AutoCloseable {
+    private static final MetadataRequest STATUS_REQUEST = MetadataRequest.newBuilder()
+            .setGetStatus(Empty.getDefaultInstance())
+            .build();
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+    /** How long the other servers may take to answer once a majority has. */
+    private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(300);
+
+    private final EventLoopPool loopPool = new EventLoopPool("probe", 1);
+    private final SocketNetwork network;
+
+    public MetadataProbe(String clusterId) {
+        network = new SocketNetwork(clusterId);
+    }
+
+    /** Asks all of {@code addresses} for their status at once. A paused minority delays the result only briefly. */
+    public StatusSurvey surveyServers(List<String> addresses) {
+        var futures = new LinkedHashMap<String, CompletableFuture<MetadataResponse>>();
+        addresses.forEach(address -> futures.put(address, sendRequest(address, STATUS_REQUEST, STATUS_TIMEOUT)));
+        Runnable shortenTimeouts = () -> {
+            long answerCount = futures.values().stream()
+                    .filter(future -> future.isDone() && future.join().hasClusterStatus())
+                    .count();
+            if (answerCount > addresses.size() / 2) {
+                futures.forEach((address, future) -> setTimeout(future, address, MINORITY_TIMEOUT));
+            }
+        };
+        futures.values().forEach(future -> future.thenRun(shortenTimeouts));
+        var responses = new LinkedHashMap<String, MetadataResponse>();
+        futures.forEach((address, future) -> responses.put(address, future.join()));
+        return new StatusSurvey(responses);
+    }
+
+    /** Returns the response. A failed connection or a timeout becomes a response with a failure. */
+    public CompletableFuture<MetadataResponse> sendRequest(String address, MetadataRequest request, Duration timeout) {
+        var future = new CompletableFuture<MetadataResponse>();
+        EventLoop loop = loopPool.getLoops().getFirst();
+        loop.execute(() -> {
+            Connection<MetadataRequest> connection =
+                    network.connect(Protocols.METADATA, address, loop, new ResponseListener(future));
+            connection.send(request);
+            setTimeout(future, address, timeout);
+            future.thenRunAsync(connection::close, loop);
+        });
+        return future;
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        loopPool.close();
+    }
+
+    private static void setTimeout(CompletableFuture<MetadataResponse> future, String address, Duration timeout) {
+        Failure failure = LeaseFsException.createFailure(
+                ErrorCode.TIMEOUT, "%s did not answer within %s", address, Units.formatDuration(timeout));
+        future.completeOnTimeout(createFailedResponse(failure), timeout.toNanos(), NANOSECONDS);
+    }
+
+    private static MetadataResponse createFailedResponse(Failure failure) {
+        return MetadataResponse.newBuilder().setFailure(failure).build();
+    }
+
+    private record ResponseListener(CompletableFuture<MetadataResponse> future)
+            implements ConnectionListener<MetadataResponse> {
+        @Override
+        public void onMessage(MetadataResponse response, ByteBuf payload) {
+            future.complete(response);
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            future.complete(createFailedResponse(cause));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.leasefs.cli.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What each metadata server answered to a status request.
+ *
+ * @param responsesByAddress a cluster status or a failure for each server that was asked
+ */
+public record StatusSurvey(Map<String, MetadataResponse> responsesByAddress) {
+    /** An alert and the address of the server that raised it. */
+    public record ServerAlert(String address, Alert alert) {}
+
+    public List<ClusterStatus> getStatuses() {
+        return responsesByAddress.values().stream()
+                .filter(MetadataResponse::hasClusterStatus)
+                .map(MetadataResponse::getClusterStatus)
+                .toList();
+    }
+
+    /** Returns the leader's status. Of two servers that claim to lead, the one with the lower term is deposed. */
+    public Optional<ClusterStatus> findLeaderStatus() {
+        return getStatuses().stream()
+                .filter(status -> status.getServer().getIsLeader())
+                .max(Comparator.comparingLong(status -> status.getServer().getTerm()));
+    }
+
+    public Optional<String> findLeaderAddress() {
+        return findLeaderStatus().map(status -> status.getServer().getAddress());
+    }
+
+    public boolean hasAnswerFrom(String address) {
+        MetadataResponse response = responsesByAddress.get(address);
+        return response != null && response.hasClusterStatus();
+    }
+
+    public List<ServerAlert> getAlerts() {
+        return getStatuses().stream()
+                .flatMap(status -> Stream.concat(
+                                status.getServer().getAlertsList().stream(), status.getAlertsList().stream())
+                        .map(alert -> new ServerAlert(status.getServer().getAddress(), alert)))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns one line, preceded by a line break, for each server that did not answer and for each alert. */
+    public String describeProblems() {
+        Stream<String> failures = responsesByAddress.entrySet().stream()
+                .filter(entry -> entry.getValue().hasFailure())
+                .map(entry ->
+                        entry.getKey() + ": " + entry.getValue().getFailure().getMessage());
+        Stream<String> alerts = getAlerts().stream()
+                .map(entry -> "%s: %s (remedy: %s)"
+                        .formatted(
+                                entry.address(),
+                                entry.alert().getCause(),
+                                entry.alert().getRemedy()));
+        return Stream.concat(failures, alerts).map(line -> "\n  " + line).collect(joining());
+    }
+}

@@ -1,0 +1,130 @@
+package io.leasefs.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import io.leasefs.cli.node.NodeConfigFiles;
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Units;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The shape and policy of a {@link LocalCluster}.
+ *
+ * @param diskCount the data directories of each chunk server
+ * @param basePort the first of one consecutive port per node, or 0 for any free range
+ */
+public record ClusterSettings(
+        int metadataServerCount, int chunkServerCount, int diskCount, int basePort, MetadataSettings policy) {
+
+    static final String METADATA_SERVERS = "metadata.servers";
+    static final String CHUNK_SERVERS = "chunk.servers";
+    static final String DISKS = "disks";
+    static final String BASE_PORT = "base.port";
+
+    private static final int MAX_CHUNK_SERVER_COUNT = 1000;
+    private static final int MAX_DISK_COUNT = 64;
+
+    public static final ClusterSettings DEFAULT =
+            new ClusterSettings(3, 6, 1, 0, MetadataSettings.DEFAULT).withDeadServerTimeout(Duration.ofSeconds(30));
+
+    public ClusterSettings {
+        checkArgument(
+                metadataServerCount == 1 || metadataServerCount == 3 || metadataServerCount == 5,
+                "the number of metadata servers must be 1, 3 or 5, got %s",
+                metadataServerCount);
+        checkRange("the number of chunk servers", chunkServerCount, Protocols.REPLICA_COUNT, MAX_CHUNK_SERVER_COUNT);
+        checkRange("the number of disks", diskCount, 1, MAX_DISK_COUNT);
+        checkRange("the base port", basePort, 0, 65_536 - metadataServerCount - chunkServerCount);
+    }
+
+    public int getNodeCount() {
+        return metadataServerCount + chunkServerCount;
+    }
+
+    public ClusterSettings withMetadataServerCount(int count) {
+        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy);
+    }
+
+    public ClusterSettings withChunkServerCount(int count) {
+        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy);
+    }
+
+    public ClusterSettings withDiskCount(int count) {
+        return new ClusterSettings(metadataServerCount, chunkServerCount, count, basePort, policy);
+    }
+
+    public ClusterSettings withBasePort(int port) {
+        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, port, policy);
+    }
+
+    public ClusterSettings withChunkSizeBytes(long sizeBytes) {
+        return withPolicy(new MetadataSettings(
+                sizeBytes, policy.leaseTimeout(), policy.deadServerTimeout(), policy.partitionHoldTimeout()));
+    }
+
+    public ClusterSettings withLeaseTimeout(Duration timeout) {
+        return withPolicy(new MetadataSettings(
+                policy.chunkSizeBytes(), timeout, policy.deadServerTimeout(), policy.partitionHoldTimeout()));
+    }
+
+    public ClusterSettings withDeadServerTimeout(Duration timeout) {
+        return withPolicy(new MetadataSettings(
+                policy.chunkSizeBytes(), policy.leaseTimeout(), timeout, policy.partitionHoldTimeout()));
+    }
+
+    public ClusterSettings withPartitionHoldTimeout(Duration timeout) {
+        return withPolicy(new MetadataSettings(
+                policy.chunkSizeBytes(), policy.leaseTimeout(), policy.deadServerTimeout(), timeout));
+    }
+
+    public ClusterSettings withPolicy(MetadataSettings newPolicy) {
+        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy);
+    }
+
+    static ClusterSettings readFrom(Path path, PropertiesFile file) throws ConfigException {
+        try {
+            return new ClusterSettings(
+                    file.getValue(METADATA_SERVERS, Integer::parseInt),
+                    file.getValue(CHUNK_SERVERS, Integer::parseInt),
+                    file.getValue(DISKS, Integer::parseInt),
+                    file.getValue(BASE_PORT, Integer::parseInt),
+                    NodeConfigFiles.readMetadataSettings(path, file));
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
+        }
+    }
+
+    /** Each key is the name of an option of {@code cluster start}, with dots for dashes. */
+    ImmutableMap<String, String> toProperties() {
+        return ImmutableMap.<String, String>builder()
+                .put(METADATA_SERVERS, Integer.toString(metadataServerCount))
+                .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
+                .put(DISKS, Integer.toString(diskCount))
+                .put(BASE_PORT, Integer.toString(basePort))
+                .putAll(toPolicyProperties())
+                .buildOrThrow();
+    }
+
+    ImmutableMap<String, String> toPolicyProperties() {
+        return ImmutableMap.of(
+                NodeConfigFiles.CHUNK_SIZE, Units.formatSize(policy.chunkSizeBytes()),
+                NodeConfigFiles.LEASE_TIMEOUT, Units.formatDuration(policy.leaseTimeout()),
+                NodeConfigFiles.DEAD_SERVER_TIMEOUT, Units.formatDuration(policy.deadServerTimeout()),
+                NodeConfigFiles.PARTITION_HOLD_TIMEOUT, Units.formatDuration(policy.partitionHoldTimeout()));
+    }
+
+    private static void checkRange(String name, int value, int minValue, int maxValue) {
+        checkArgument(
+                value >= minValue && value <= maxValue,
+                "%s must be between %s and %s, got %s",
+                name,
+                minValue,
+                maxValue,
+                value);
+    }
+}

@@ -1,0 +1,101 @@
+package io.leasefs.cli.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "start",
+        sortOptions = false,
+        description = {
+            "Start a cluster on loopback, and return when writes work.",
+            "On an existing directory, start the nodes that are down, with the saved settings."
+        })
+final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
+    @Option(names = "--metadata-servers", paramLabel = "N", description = "1, 3 or 5 (default: 3).")
+    Optional<Integer> metadataServerCount = Optional.empty();
+
+    @Option(names = "--chunk-servers", paramLabel = "N", description = "At least 3 (default: 6).")
+    Optional<Integer> chunkServerCount = Optional.empty();
+
+    @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
+    Optional<Integer> diskCount = Optional.empty();
+
+    @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The most bytes in a chunk (default: 64MiB).")
+    Optional<Long> chunkSizeBytes = Optional.empty();
+
+    @Option(
+            names = "--lease-timeout",
+            paramLabel = "TIME",
+            description = "Close a silent writer's files after this time (default: 30s).")
+    Optional<Duration> leaseTimeout = Optional.empty();
+
+    @Option(
+            names = "--dead-server-timeout",
+            paramLabel = "TIME",
+            description = "Re-replicate a silent chunk server's chunks after this time (default: 30s).")
+    Optional<Duration> deadServerTimeout = Optional.empty();
+
+    @Option(
+            names = "--partition-hold-timeout",
+            paramLabel = "TIME",
+            description = "The dead server timeout while many servers are silent at once (default: 30m).")
+    Optional<Duration> partitionHoldTimeout = Optional.empty();
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of one consecutive port per node (default: any free range).")
+    Optional<Integer> basePort = Optional.empty();
+
+    @Override
+    LocalCluster openCluster() throws IOException {
+        return ClusterDirectory.containsCluster(directory)
+                ? LocalCluster.open(directory)
+                : LocalCluster.create(directory, applyOptions(ClusterSettings.DEFAULT));
+    }
+
+    @Override
+    void runOnCluster(LocalCluster cluster) throws IOException {
+        checkOptionsMatch(cluster.getSettings());
+        long stoppedCount =
+                cluster.getNodes().stream().filter(node -> !node.isRunning()).count();
+        System.err.printf(
+                "Starting %d of %d nodes in %s%n", stoppedCount, cluster.getNodes().size(), cluster.getDirectory());
+        cluster.start();
+        stdout.printLine("The cluster is ready. Client configuration: %s", cluster.getClientConfigFile());
+    }
+
+    private void checkOptionsMatch(ClusterSettings savedSettings) {
+        Map<String, String> requestedValues = applyOptions(savedSettings).toProperties();
+        savedSettings.toProperties().forEach((key, savedValue) -> {
+            String requestedValue = requestedValues.get(key);
+            if (!Objects.equals(savedValue, requestedValue)) {
+                throw createUsageError(
+                        "--%s %s conflicts with the saved value %s in %s. Omit the option, or use another --dir."
+                                .formatted(key.replace('.', '-'), requestedValue, savedValue, directory));
+            }
+        });
+    }
+
+    private ClusterSettings applyOptions(ClusterSettings defaults) {
+        try {
+            ClusterSettings settings = new ClusterSettings(
+                    metadataServerCount.orElse(defaults.metadataServerCount()),
+                    chunkServerCount.orElse(defaults.chunkServerCount()),
+                    diskCount.orElse(defaults.diskCount()),
+                    basePort.filter(port -> port != 0).orElse(defaults.basePort()),
+                    defaults.policy());
+            settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
+            settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);
+            settings = deadServerTimeout.map(settings::withDeadServerTimeout).orElse(settings);
+            return partitionHoldTimeout.map(settings::withPartitionHoldTimeout).orElse(settings);
+        } catch (IllegalArgumentException error) {
+            throw createUsageError(String.valueOf(error.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.leasefs.cli.cluster;
+
+import io.leasefs.protocol.config.Units;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+
+/** Paces and bounds a polling loop. */
+final class Deadline {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final long startNanos = System.nanoTime();
+    private final Duration timeout;
+
+    Deadline(Duration timeout) {
+        this.timeout = timeout;
+    }
+
+    boolean hasExpired() {
+        return System.nanoTime() - startNanos > timeout.toNanos();
+    }
+
+    /** Sleeps for one poll interval, or fails with {@code problem} if the timeout has passed. */
+    void waitForNextPoll(String problem) throws IOException {
+        if (hasExpired()) {
+            throw new IOException("timed out after %s: %s".formatted(Units.formatDuration(timeout), problem));
+        }
+        sleepPollInterval();
+    }
+
+    static void sleepPollInterval() throws InterruptedIOException {
+        try {
+            Thread.sleep(POLL_INTERVAL);
+        } catch (InterruptedException error) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for a node");
+        }
+    }
+}

@@ -1,0 +1,312 @@
+package io.leasefs.cli.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.leasefs.cli.admin.MetadataProbe;
+import io.leasefs.cli.admin.StatusSurvey;
+import io.leasefs.cli.cluster.LocalNode.Role;
+import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster with one process per node on loopback, kept in one directory. It may be used from several threads, and
+ * several processes may control the same directory at once.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterDirectory directory;
+    private final List<LocalNode> metadataServers;
+    private final List<LocalNode> chunkServers;
+    private final boolean isTemporary;
+    private final @Nullable PortRange reservedPorts;
+    private final Thread shutdownHook = new Thread(this::destroyOnShutdown, "destroy-cluster");
+    private @Nullable MetadataProbe probe;
+
+    private LocalCluster(ClusterDirectory directory, boolean isTemporary, @Nullable PortRange reservedPorts) {
+        this.directory = directory;
+        this.metadataServers = directory.createNodes(Role.METADATA);
+        this.chunkServers = directory.createNodes(Role.CHUNK);
+        this.isTemporary = isTemporary;
+        this.reservedPorts = reservedPorts;
+    }
+
+    /** Returns the cluster in {@code path}, and starts nothing. Its nodes outlive this process. */
+    public static LocalCluster open(Path path) throws IOException {
+        return new LocalCluster(ClusterDirectory.load(path), false, null);
+    }
+
+    /** Saves a new cluster in {@code path}, and starts nothing. Its nodes outlive this process. */
+    public static LocalCluster create(Path path, ClusterSettings settings) throws IOException {
+        return createCluster(path, settings, false);
+    }
+
+    /** Calls {@link #startTemporary(Path, ClusterSettings)} with the system's temporary directory. */
+    public static LocalCluster startTemporary(ClusterSettings settings) throws IOException {
+        return startTemporary(Path.of(System.getProperty("java.io.tmpdir")), settings);
+    }
+
+    /**
+     * Starts a cluster in a new subdirectory of {@code parentDirectory}, and returns when writes work. {@link #close}
+     * or the exit of this JVM kills its nodes and deletes that subdirectory.
+     */
+    public static LocalCluster startTemporary(Path parentDirectory, ClusterSettings settings) throws IOException {
+        Path path = Files.createTempDirectory(Files.createDirectories(parentDirectory), "leasefs-");
+        LocalCluster cluster = null;
+        try {
+            cluster = createCluster(path, settings, true);
+            Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+            cluster.start();
+            return cluster;
+        } catch (IOException | RuntimeException error) {
+            if (cluster != null) {
+                cluster.close();
+            }
+            deleteDirectory(path);
+            throw error;
+        }
+    }
+
+    private static LocalCluster createCluster(Path path, ClusterSettings settings, boolean isTemporary)
+            throws IOException {
+        if (settings.basePort() != 0) {
+            return new LocalCluster(ClusterDirectory.create(path, settings), isTemporary, null);
+        }
+        PortRange ports = PortRange.reservePorts(settings.getNodeCount());
+        try {
+            return new LocalCluster(
+                    ClusterDirectory.create(path, settings.withBasePort(ports.getBasePort())), isTemporary, ports);
+        } catch (IOException error) {
+            ports.close();
+            throw error;
+        }
+    }
+
+    public Path getDirectory() {
+        return directory.path();
+    }
+
+    public Path getClientConfigFile() {
+        return directory.getClientConfigFile();
+    }
+
+    public ClusterSettings getSettings() {
+        return directory.settings();
+    }
+
+    public List<LocalNode> getMetadataServers() {
+        return metadataServers;
+    }
+
+    public List<LocalNode> getChunkServers() {
+        return chunkServers;
+    }
+
+    public List<LocalNode> getNodes() {
+        return ImmutableList.<LocalNode>builder()
+                .addAll(metadataServers)
+                .addAll(chunkServers)
+                .build();
+    }
+
+    public LocalNode getNode(String name) throws IOException {
+        return getNodes().stream()
+                .filter(node -> node.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IOException("%s has no node named \"%s\"; its nodes are %s"
+                        .formatted(getDirectory(), name, joinNames(getNodes()))));
+    }
+
+    /** Starts the nodes that are down, and returns when a leader serves and every chunk server has registered. */
+    public void start() throws IOException {
+        startNodes(getNodes());
+    }
+
+    /**
+     * Starts {@code node} unless it is running, and formats its data directory if that is empty or missing. Returns
+     * when a metadata server answers, with or without a leader, or when a chunk server has registered at the leader.
+     */
+    public void startNode(LocalNode node) throws IOException {
+        startNodes(List.of(node));
+    }
+
+    /** Starts {@code nodes} concurrently, each as {@link #startNode} does. */
+    public void startNodes(List<LocalNode> nodes) throws IOException {
+        directory.writeMissingConfigFiles(nodes);
+        Set<LocalNode> spawnedNodes = new HashSet<>();
+        var deadline = new Deadline(START_TIMEOUT);
+        while (true) {
+            // A node that was killed just before this call may still be exiting, so this is checked in every poll.
+            for (LocalNode node : nodes) {
+                if (node.isRunning()) {
+                    continue;
+                }
+                if (!spawnedNodes.add(node)) {
+                    throw new IOException("%s exited while starting. The end of %s:\n%s"
+                            .formatted(node, node.getLogFile(), node.readLogTail()));
+                }
+                node.spawnProcess(isTemporary);
+            }
+            Optional<String> problem = findStartProblem(nodes);
+            if (problem.isEmpty()) {
+                return;
+            }
+            deadline.waitForNextPoll(problem.get());
+        }
+    }
+
+    /** Sends SIGKILL to all of {@code nodes} before it waits for any to exit. */
+    public static void killNodes(List<LocalNode> nodes) throws IOException {
+        nodes.forEach(LocalNode::sendKillSignal);
+        for (LocalNode node : nodes) {
+            node.waitForExit();
+        }
+    }
+
+    /** Sends SIGTERM to all of {@code nodes}, paused ones too, and SIGKILL to any that does not exit in time. */
+    public static void stopNodes(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            node.sendTerminationSignal();
+        }
+        var deadline = new Deadline(STOP_TIMEOUT);
+        while (nodes.stream().anyMatch(LocalNode::isRunning) && !deadline.hasExpired()) {
+            Deadline.sleepPollInterval();
+        }
+        killNodes(nodes);
+    }
+
+    public void stop() throws IOException {
+        stopNodes(getNodes());
+    }
+
+    /** Asks the running metadata servers for their status. */
+    public StatusSurvey surveyMetadataServers() {
+        return getProbe()
+                .surveyServers(metadataServers.stream()
+                        .filter(LocalNode::isRunning)
+                        .map(LocalNode::getAddress)
+                        .toList());
+    }
+
+    public Optional<LocalNode> findLeader() {
+        return surveyMetadataServers().findLeaderStatus().map(this::getMetadataServer);
+    }
+
+    public LocalNode waitForLeader() throws IOException {
+        return getMetadataServer(getLeaderStatus());
+    }
+
+    /** Waits for a leader, and returns its status. */
+    public ClusterStatus getLeaderStatus() throws IOException {
+        var deadline = new Deadline(START_TIMEOUT);
+        while (true) {
+            StatusSurvey survey = surveyMetadataServers();
+            Optional<ClusterStatus> status = survey.findLeaderStatus();
+            if (status.isPresent()) {
+                return status.get();
+            }
+            deadline.waitForNextPoll("there is no leader" + survey.describeProblems());
+        }
+    }
+
+    /** Releases this object's threads and sockets. A temporary cluster is also killed and deleted. */
+    @Override
+    public synchronized void close() throws IOException {
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
+        if (isTemporary) {
+            destroyCluster();
+            try {
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            } catch (IllegalStateException _) {
+                // The JVM is exiting, and the hook finds nothing left to destroy.
+            }
+        }
+        if (reservedPorts != null) {
+            reservedPorts.close();
+        }
+    }
+
+    private synchronized MetadataProbe getProbe() {
+        if (probe == null) {
+            probe = new MetadataProbe(directory.clusterId());
+        }
+        return probe;
+    }
+
+    private LocalNode getMetadataServer(ClusterStatus status) {
+        return metadataServers.stream()
+                .filter(node -> node.getAddress().equals(status.getServer().getAddress()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Optional<String> findStartProblem(List<LocalNode> nodes) {
+        List<LocalNode> unboundNodes =
+                nodes.stream().filter(node -> !node.isListening()).toList();
+        if (!unboundNodes.isEmpty()) {
+            return Optional.of("waiting for %s to listen".formatted(joinNames(unboundNodes)));
+        }
+        StatusSurvey survey = surveyMetadataServers();
+        List<LocalNode> pendingNodes =
+                nodes.stream().filter(node -> !isNodeReady(node, survey)).toList();
+        if (pendingNodes.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of("%s not ready%s; logs are in %s%s"
+                .formatted(
+                        joinNames(pendingNodes),
+                        survey.findLeaderStatus().isPresent() ? "" : ", and there is no leader",
+                        pendingNodes.getFirst().getLogFile().getParent(),
+                        survey.describeProblems()));
+    }
+
+    private static boolean isNodeReady(LocalNode node, StatusSurvey survey) {
+        if (node.getRole() == Role.METADATA) {
+            return survey.hasAnswerFrom(node.getAddress());
+        }
+        return survey.findLeaderStatus().stream()
+                .flatMap(status -> status.getStorage().getServersList().stream())
+                .anyMatch(server ->
+                        server.getName().equals(node.getName()) && server.getState() == ChunkServerStatus.State.LIVE);
+    }
+
+    private synchronized void destroyCluster() throws IOException {
+        killNodes(getNodes());
+        deleteDirectory(getDirectory());
+    }
+
+    private void destroyOnShutdown() {
+        try {
+            destroyCluster();
+        } catch (IOException error) {
+            ErrorMessages.printError(error);
+        }
+    }
+
+    private static void deleteDirectory(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private static String joinNames(List<LocalNode> nodes) {
+        return nodes.stream().map(LocalNode::getName).collect(joining(", "));
+    }
+}

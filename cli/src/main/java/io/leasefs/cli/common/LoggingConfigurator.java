@@ -1,0 +1,53 @@
+package io.leasefs.cli.common;
+
+import ch.qos.logback.classic.ClassicConstants;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.util.List;
+
+/**
+ * Logs to stderr at the level in the system property {@code leasefs.log.level}. It is code rather than XML, which
+ * every command would have to parse. An explicit Logback configuration file replaces it.
+ */
+public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+    private static final List<String> VERBOSE_LIBRARIES = List.of("com.alipay", "io.grpc", "io.netty");
+
+    @Override
+    public ExecutionStatus configure(LoggerContext context) {
+        if (System.getProperty(ClassicConstants.CONFIG_FILE_PROPERTY) != null
+                || getClass().getResource("/" + ClassicConstants.TEST_AUTOCONFIG_FILE) != null) {
+            return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+        }
+        Level level = Level.toLevel(System.getProperty("leasefs.log.level"), Level.WARN);
+        Logger rootLogger = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        rootLogger.setLevel(level);
+        if (!level.equals(Level.OFF)) {
+            rootLogger.addAppender(createAppender(context));
+            // Protobuf warns about the age of JRaft's generated code.
+            context.getLogger("com.google.protobuf").setLevel(Level.ERROR);
+        }
+        if (level.equals(Level.INFO)) {
+            VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(Level.WARN));
+        }
+        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    private static ConsoleAppender<ILoggingEvent> createAppender(LoggerContext context) {
+        var encoder = new PatternLayoutEncoder();
+        encoder.setContext(context);
+        encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %msg%n");
+        encoder.start();
+        var appender = new ConsoleAppender<ILoggingEvent>();
+        appender.setContext(context);
+        appender.setTarget("System.err");
+        appender.setEncoder(encoder);
+        appender.start();
+        return appender;
+    }
+}

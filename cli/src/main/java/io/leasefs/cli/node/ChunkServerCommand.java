@@ -1,0 +1,19 @@
+package io.leasefs.cli.node;
+
+import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.chunkserver.ChunkServerNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+
+@Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
+public final class ChunkServerCommand extends NodeCommand {
+    @Override
+    AutoCloseable startNode(Path configFile) throws IOException {
+        ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
+        if (shouldFormat) {
+            ChunkServerNode.formatStorage(config);
+        }
+        return ChunkServerNode.start(config);
+    }
+}

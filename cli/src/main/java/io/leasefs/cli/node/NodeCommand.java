@@ -1,0 +1,65 @@
+package io.leasefs.cli.node;
+
+import io.leasefs.cli.common.Subcommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground until the process gets SIGTERM or SIGINT. */
+public abstract class NodeCommand extends Subcommand {
+    /** Names a process whose exit ends the node, so that a temporary cluster cannot outlive its owner. */
+    public static final String OWNER_PID_VARIABLE = "LEASEFS_OWNER_PID";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    @Option(
+            names = "--format",
+            description = "Format each empty or missing data directory before starting. Formatted ones are kept.")
+    boolean shouldFormat;
+
+    abstract AutoCloseable startNode(Path configFile) throws IOException;
+
+    @Override
+    protected final void runCommand() throws IOException, InterruptedException {
+        Path configFile = findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
+        exitWithOwnerProcess();
+        AutoCloseable node = startNode(configFile);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
+        LOG.info("Started with {} as pid {}", configFile, ProcessHandle.current().pid());
+        Thread.currentThread().join();
+    }
+
+    private static void exitWithOwnerProcess() {
+        String ownerPid = System.getenv(OWNER_PID_VARIABLE);
+        if (ownerPid != null) {
+            ProcessHandle.of(Long.parseLong(ownerPid))
+                    .map(ProcessHandle::onExit)
+                    .orElseGet(() -> CompletableFuture.completedFuture(ProcessHandle.current()))
+                    .thenRun(() -> Runtime.getRuntime().halt(1));
+        }
+    }
+
+    /** Everything acknowledged is already durable, so a close that hangs is cut short. */
+    private static void closeAndExit(AutoCloseable node) {
+        LOG.info("Stopping");
+        try {
+            Thread.ofPlatform().name("close").start(() -> closeNode(node)).join(CLOSE_TIMEOUT);
+        } catch (InterruptedException error) {
+            Thread.currentThread().interrupt();
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static void closeNode(AutoCloseable node) {
+        try {
+            node.close();
+        } catch (Exception error) {
+            LOG.warn("Closing the node failed", error);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.leasefs.cli.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/** Reads the configuration files of nodes. A relative directory is resolved against the file's directory. */
+public final class NodeConfigFiles {
+    public static final String CLUSTER_ID = "cluster.id";
+    public static final String METADATA_ADDRESSES = "metadata.addresses";
+    public static final String ADDRESS = "address";
+    public static final String NAME = "name";
+    public static final String FAILURE_DOMAIN = "failure.domain";
+    public static final String DATA_DIRECTORY = "data.directory";
+    public static final String DATA_DIRECTORIES = "data.directories";
+    public static final String CHUNK_SIZE = "chunk.size";
+    public static final String LEASE_TIMEOUT = "lease.timeout";
+    public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
+    public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
+
+    private static final List<String> METADATA_SERVER_KEYS = List.of(
+            CLUSTER_ID,
+            METADATA_ADDRESSES,
+            ADDRESS,
+            DATA_DIRECTORY,
+            CHUNK_SIZE,
+            LEASE_TIMEOUT,
+            DEAD_SERVER_TIMEOUT,
+            PARTITION_HOLD_TIMEOUT);
+    private static final List<String> CHUNK_SERVER_KEYS =
+            List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES);
+
+    private NodeConfigFiles() {}
+
+    static MetadataNodeConfig loadMetadataServerConfig(Path path) throws ConfigException {
+        PropertiesFile file = PropertiesFile.load(path, METADATA_SERVER_KEYS);
+        String address = file.getAddress(ADDRESS);
+        List<String> memberAddresses = file.getAddresses(METADATA_ADDRESSES);
+        if (!memberAddresses.contains(address)) {
+            throw file.createError(ADDRESS, "is %s, which is not in %s".formatted(address, METADATA_ADDRESSES));
+        }
+        return new MetadataNodeConfig(
+                file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
+                address,
+                memberAddresses,
+                file.getValue(DATA_DIRECTORY, text -> resolveDirectory(path, text)),
+                readMetadataSettings(path, file));
+    }
+
+    static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
+        PropertiesFile file = PropertiesFile.load(path, CHUNK_SERVER_KEYS);
+        String name = file.getValue(NAME, NodeConfigFiles::validateIdentifier);
+        List<Path> dataDirectories = file.getList(DATA_DIRECTORIES, text -> resolveDirectory(path, text));
+        if (Set.copyOf(dataDirectories).size() < dataDirectories.size()) {
+            throw file.createError(DATA_DIRECTORIES, "lists a directory more than once");
+        }
+        return new ChunkServerConfig(
+                file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
+                name,
+                file.getAddress(ADDRESS),
+                file.getValue(FAILURE_DOMAIN, NodeConfigFiles::validateIdentifier, name),
+                file.getAddresses(METADATA_ADDRESSES),
+                dataDirectories);
+    }
+
+    /** Reads the optional policy settings of {@code file}, which was loaded from {@code path}. */
+    public static MetadataSettings readMetadataSettings(Path path, PropertiesFile file) throws ConfigException {
+        MetadataSettings defaults = MetadataSettings.DEFAULT;
+        try {
+            return new MetadataSettings(
+                    file.getSize(CHUNK_SIZE, defaults.chunkSizeBytes()),
+                    file.getDuration(LEASE_TIMEOUT, defaults.leaseTimeout()),
+                    file.getDuration(DEAD_SERVER_TIMEOUT, defaults.deadServerTimeout()),
+                    file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()));
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
+        }
+    }
+
+    /** Quotes or a trailing comment would otherwise become part of a stored identity. */
+    private static String validateIdentifier(String text) {
+        checkArgument(
+                text.matches("[\\p{L}\\p{N}._:/-]{1,128}"),
+                "\"%s\" must be 1 to 128 letters, digits or characters of \"._:/-\", without quotes or a comment",
+                text);
+        return text;
+    }
+
+    private static Path resolveDirectory(Path configFile, String text) {
+        checkArgument(
+                !text.startsWith("~") && !text.contains(" #") && CharMatcher.anyOf("\"';").matchesNoneOf(text),
+                "directory \"%s\" must be a plain path, without ~, quotes, semicolons or a comment",
+                text);
+        return configFile.toAbsolutePath().resolveSibling(text).normalize();
+    }
+}
