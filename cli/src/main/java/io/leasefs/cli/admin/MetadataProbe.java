@@ -16,6 +16,10 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.IOException;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends single requests to chosen metadata servers. Unlike a client, it needs no leader and never retries. */
 public final class MetadataProbe implements AutoCloseable {
+    /** How long an interactive command waits for an election. */
+    public static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
     private static final MetadataRequest STATUS_REQUEST = MetadataRequest.newBuilder()
             .setGetStatus(Empty.getDefaultInstance())
             .build();
@@ -54,6 +61,19 @@ public final class MetadataProbe implements AutoCloseable {
         var responses = new LinkedHashMap<String, MetadataResponse>();
         futures.forEach((address, future) -> responses.put(address, future.join()));
         return new StatusSurvey(responses);
+    }
+
+    /** Returns the leader's status, after waiting up to {@code timeout} for an election. */
+    public ClusterStatus waitForLeader(List<String> addresses, Duration timeout) throws IOException {
+        var deadline = new Deadline(timeout);
+        while (true) {
+            StatusSurvey survey = surveyServers(addresses);
+            Optional<ClusterStatus> status = survey.findLeaderStatus();
+            if (status.isPresent()) {
+                return status.get();
+            }
+            deadline.waitForNextPoll("there is no leader" + survey.describeProblems());
+        }
     }
 
     /** Returns the response. A failed connection or a timeout becomes a response with a failure. */

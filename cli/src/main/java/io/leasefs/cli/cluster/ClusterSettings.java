@@ -93,7 +93,7 @@ public record ClusterSettings(
                     file.getValue(CHUNK_SERVERS, Integer::parseInt),
                     file.getValue(DISKS, Integer::parseInt),
                     file.getValue(BASE_PORT, Integer::parseInt),
-                    NodeConfigFiles.readMetadataSettings(path, file));
+                    NodeConfigFiles.readMetadataSettings(file));
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }

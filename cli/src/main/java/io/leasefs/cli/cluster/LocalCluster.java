@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.cli.admin.MetadataProbe;
 import io.leasefs.cli.admin.StatusSurvey;
 import io.leasefs.cli.cluster.LocalNode.Role;
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -212,15 +213,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for a leader, and returns its status. */
     public ClusterStatus getLeaderStatus() throws IOException {
-        var deadline = new Deadline(START_TIMEOUT);
-        while (true) {
-            StatusSurvey survey = surveyMetadataServers();
-            Optional<ClusterStatus> status = survey.findLeaderStatus();
-            if (status.isPresent()) {
-                return status.get();
-            }
-            deadline.waitForNextPoll("there is no leader" + survey.describeProblems());
-        }
+        return getProbe()
+                .waitForLeader(metadataServers.stream().map(LocalNode::getAddress).toList(), START_TIMEOUT);
     }
 
     /** Releases this object's threads and sockets. A temporary cluster is also killed and deleted. */

@@ -3,6 +3,7 @@ package io.leasefs.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.node.NodeCommand;
 import java.io.File;
 import java.io.IOException;
@@ -189,8 +190,6 @@ public final class LocalNode {
                             NodeCommand.OWNER_PID_VARIABLE,
                             Long.toString(ProcessHandle.current().pid()));
         }
-        // RocksDB otherwise leaves one copy of its native library in /tmp for every start.
-        builder.environment().put("ROCKSDB_SHAREDLIB_DIR", getRunDirectory().toString());
         return builder.directory(getRunDirectory().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

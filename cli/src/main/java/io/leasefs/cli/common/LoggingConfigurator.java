@@ -34,6 +34,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         }
         if (level.equals(Level.INFO)) {
             VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(Level.WARN));
+            // It warns several times a second while a peer is down.
+            context.getLogger("com.alipay.sofa.jraft.core.Replicator").setLevel(Level.ERROR);
         }
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }

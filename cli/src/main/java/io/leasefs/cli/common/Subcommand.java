@@ -1,5 +1,6 @@
 package io.leasefs.cli.common;
 
+import io.leasefs.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -32,6 +33,11 @@ public abstract class Subcommand implements Callable<Integer> {
         CommandLine rootCommand = spec.root().commandLine();
         return Optional.ofNullable(
                 rootCommand.getCommandSpec().findOption("--config").getValue());
+    }
+
+    protected final ClientConfig loadClientConfig() throws IOException {
+        Optional<Path> configFile = findConfigFile();
+        return configFile.isPresent() ? ClientConfig.load(configFile.get()) : ClientConfig.loadDefault();
     }
 
     /** Prints {@code error} and lets the command continue, to exit with status 1. */

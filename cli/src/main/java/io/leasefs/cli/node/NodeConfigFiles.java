@@ -25,6 +25,7 @@ public final class NodeConfigFiles {
     public static final String LEASE_TIMEOUT = "lease.timeout";
     public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
     public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
+    private static final String IMAGE_THRESHOLD = "image.threshold";
 
     private static final List<String> METADATA_SERVER_KEYS = List.of(
             CLUSTER_ID,
@@ -34,7 +35,8 @@ public final class NodeConfigFiles {
             CHUNK_SIZE,
             LEASE_TIMEOUT,
             DEAD_SERVER_TIMEOUT,
-            PARTITION_HOLD_TIMEOUT);
+            PARTITION_HOLD_TIMEOUT,
+ IMAGE_THRESHOLD);
     private static final List<String> CHUNK_SERVER_KEYS =
             List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES);
 
@@ -47,12 +49,15 @@ public final class NodeConfigFiles {
         if (!memberAddresses.contains(address)) {
             throw file.createError(ADDRESS, "is %s, which is not in %s".formatted(address, METADATA_ADDRESSES));
         }
-        return new MetadataNodeConfig(
+        try { return new MetadataNodeConfig(
                 file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
                 address,
                 memberAddresses,
                 file.getValue(DATA_DIRECTORY, text -> resolveDirectory(path, text)),
-                readMetadataSettings(path, file));
+                readMetadataSettings(file),
+ file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES));
+} catch (IllegalArgumentException error) {
+ throw new ConfigException(path + ": " + error.getMessage());}
     }
 
     static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
@@ -71,18 +76,18 @@ public final class NodeConfigFiles {
                 dataDirectories);
     }
 
-    /** Reads the optional policy settings of {@code file}, which was loaded from {@code path}. */
-    public static MetadataSettings readMetadataSettings(Path path, PropertiesFile file) throws ConfigException {
+    /**
+     * Reads the optional policy settings of {@code file}.
+     *
+     * @throws IllegalArgumentException if a value is out of range
+     */
+    public static MetadataSettings readMetadataSettings(PropertiesFile file) throws ConfigException {
         MetadataSettings defaults = MetadataSettings.DEFAULT;
-        try {
-            return new MetadataSettings(
+return new MetadataSettings(
                     file.getSize(CHUNK_SIZE, defaults.chunkSizeBytes()),
                     file.getDuration(LEASE_TIMEOUT, defaults.leaseTimeout()),
                     file.getDuration(DEAD_SERVER_TIMEOUT, defaults.deadServerTimeout()),
                     file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()));
-        } catch (IllegalArgumentException error) {
-            throw new ConfigException(path + ": " + error.getMessage());
-        }
     }
 
     /** Quotes or a trailing comment would otherwise become part of a stored identity. */

@@ -1,4 +1,4 @@
-package io.leasefs.cli.cluster;
+package io.leasefs.cli.common;
 
 import io.leasefs.protocol.config.Units;
 import java.io.IOException;
@@ -6,34 +6,34 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Paces and bounds a polling loop. */
-final class Deadline {
+public final class Deadline {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final long startNanos = System.nanoTime();
     private final Duration timeout;
 
-    Deadline(Duration timeout) {
+    public Deadline(Duration timeout) {
         this.timeout = timeout;
     }
 
-    boolean hasExpired() {
+    public boolean hasExpired() {
         return System.nanoTime() - startNanos > timeout.toNanos();
     }
 
     /** Sleeps for one poll interval, or fails with {@code problem} if the timeout has passed. */
-    void waitForNextPoll(String problem) throws IOException {
+    public void waitForNextPoll(String problem) throws IOException {
         if (hasExpired()) {
             throw new IOException("timed out after %s: %s".formatted(Units.formatDuration(timeout), problem));
         }
         sleepPollInterval();
     }
 
-    static void sleepPollInterval() throws InterruptedIOException {
+    public static void sleepPollInterval() throws InterruptedIOException {
         try {
             Thread.sleep(POLL_INTERVAL);
         } catch (InterruptedException error) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while waiting for a node");
+            throw new InterruptedIOException("interrupted while polling");
         }
     }
 }

@@ -1,0 +1,122 @@
+package io.leasefs.cli.admin;
+
+import io.leasefs.cli.common.Subcommand;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "admin",
+        description = "Show the cluster's state, and decide the cases in which it waits for an operator.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            AdminStatusCommand.class,
+            AdminCommand.RemoveServerCommand.class,
+            AdminCommand.DeclareDeadCommand.class,
+            AdminCommand.AcceptDataLossCommand.class,
+            AdminCommand.AcceptMetadataLossCommand.class,
+            AdminCommand.OverrideVoteGateCommand.class
+        })
+public final class AdminCommand {
+    /** Sends one request, once: a retry could apply the decision to a state that the operator has not seen. */
+    abstract static class DecisionCommand extends Subcommand {
+        private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+        abstract AdminRequest.Builder createRequest();
+
+        String selectServer(MetadataProbe probe, List<String> addresses) throws IOException {
+            return probe.waitForLeader(addresses, MetadataProbe.ELECTION_TIMEOUT).getServer().getAddress();
+        }
+
+        @Override
+        protected final void runCommand() throws IOException {
+            ClientConfig config = loadClientConfig();
+            var request = MetadataRequest.newBuilder().setAdmin(createRequest()).build();
+            try (var probe = new MetadataProbe(config.clusterId())) {
+                String address = selectServer(probe, config.metadataAddresses());
+                MetadataResponse response =
+                        probe.sendRequest(address, request, RESPONSE_TIMEOUT).join();
+                if (response.hasFailure()) {
+                    throw LeaseFsException.fromFailure(response.getFailure());
+                }
+            }
+        }
+    }
+
+    @Command(
+            name = "remove-server",
+            description = "Declare the disks of a disconnected chunk server destroyed. This cannot be undone.")
+    static final class RemoveServerCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+        String name;
+
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setRemoveServerName(name);
+        }
+    }
+
+    @Command(name = "declare-dead", description = "Declare every silent chunk server dead now, so that repair starts.")
+    static final class DeclareDeadCommand extends DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance());
+        }
+    }
+
+    @Command(
+            name = "accept-data-loss",
+            description = "Close a file that is stuck in recovery with the bytes that are available. Acknowledged"
+                    + " bytes may be lost.")
+    static final class AcceptDataLossCommand extends DecisionCommand {
+        @Parameters(paramLabel = "PATH", description = "The file in recovery.")
+        FilePath path;
+
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setAcceptDataLossPath(path.toString());
+        }
+    }
+
+    @Command(
+            name = "accept-metadata-loss",
+            description = "Let the leader serve although a chunk server has seen later edits than its log holds.")
+    static final class AcceptMetadataLossCommand extends DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance());
+        }
+    }
+
+    @Command(
+            name = "override-vote-gate",
+            description = "Let a restarted metadata server vote without having heard from enough members. If its disk"
+                    + " is old or empty, acknowledged edits may be lost.")
+    static final class OverrideVoteGateCommand extends DecisionCommand {
+        @Parameters(paramLabel = "ADDRESS", description = "The server's host:port, as in metadata.addresses.")
+        String address;
+
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setOverrideVoteGate(Empty.getDefaultInstance());
+        }
+
+        @Override
+        String selectServer(MetadataProbe probe, List<String> addresses) {
+            if (!addresses.contains(address)) {
+                throw createUsageError(
+                        "ADDRESS %s is not one of the metadata servers %s".formatted(address, addresses));
+            }
+            return address;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.leasefs.cli.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.leasefs.cli.admin.StatusSurvey.ServerAlert;
+import io.leasefs.cli.common.ByteCounts;
+import io.leasefs.cli.common.Subcommand;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Show the servers, the counters, and each alert with its cause and remedy. It needs no leader,"
+                + " and fails only if no metadata server answers.")
+final class AdminStatusCommand extends Subcommand {
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean isJson;
+
+    @Override
+    protected void runCommand() throws IOException {
+        ClientConfig config = loadClientConfig();
+        StatusSurvey survey;
+        try (var probe = new MetadataProbe(config.clusterId())) {
+            survey = probe.surveyServers(config.metadataAddresses());
+        }
+        if (survey.getStatuses().isEmpty()) {
+            throw new IOException("no metadata server answered" + survey.describeProblems());
+        }
+        if (isJson) {
+            stdout.printJson(json -> writeFields(json, survey));
+        } else {
+            printText(survey);
+        }
+    }
+
+    private void printText(StatusSurvey survey) throws IOException {
+        stdout.printLine("Leader: %s%n", survey.findLeaderAddress().orElse("none"));
+        printMetadataServers(survey);
+        Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
+        if (leaderStatus.isPresent()) {
+            stdout.printLine("");
+            printChunkServers(leaderStatus.get().getStorage().getServersList());
+            stdout.printLine("");
+            stdout.printTable(getCounters(leaderStatus.get()).entrySet().stream()
+                    .map(counter -> List.of(
+                            counter.getKey().replace('_', ' '),
+                            counter.getValue().toString()))
+                    .toList());
+        }
+        stdout.printLine("%nAlerts: %d", survey.getAlerts().size());
+        for (ServerAlert entry : survey.getAlerts()) {
+            stdout.printLine(
+                    "  %s (from %s)%n    cause:  %s%n    remedy: %s",
+                    entry.alert().getKind(),
+                    entry.address(),
+                    entry.alert().getCause(),
+                    entry.alert().getRemedy());
+        }
+    }
+
+    private void printMetadataServers(StatusSurvey survey) throws IOException {
+        var rows = new ArrayList<List<String>>();
+        rows.add(List.of("METADATA SERVER", "TERM", "APPLIED INDEX", "STATE"));
+        survey.responsesByAddress().forEach((address, response) -> {
+            MetadataServerStatus server = response.getClusterStatus().getServer();
+            rows.add(
+                    response.hasFailure()
+                            ? List.of(address, "-", "-", "unreachable: " + response.getFailure().getMessage())
+                            : List.of(
+                                    address,
+                                    Long.toString(server.getTerm()),
+                                    Long.toString(server.getAppliedIndex()),
+                                    describeState(response)));
+        });
+        stdout.printTable(rows);
+    }
+
+    private void printChunkServers(List<ChunkServerStatus> servers) throws IOException {
+        var rows = new ArrayList<List<String>>();
+        rows.add(List.of(
+                "CHUNK SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "USED", "AVAILABLE", "FAILED DISKS"));
+        for (ChunkServerStatus server : servers) {
+            rows.add(List.of(
+                    server.getName(),
+                    server.getEndpoint().getAddress(),
+                    server.getFailureDomain(),
+                    Ascii.toLowerCase(server.getState().name()),
+                    Long.toString(server.getReplicaCount()),
+                    ByteCounts.formatRounded(server.getUsedBytes()),
+                    ByteCounts.formatRounded(server.getAvailableBytes()),
+                    server.getFailedDisksCount() == 0 ? "-" : String.join(", ", server.getFailedDisksList())));
+        }
+        stdout.printTable(rows);
+    }
+
+    private static void writeFields(JsonGenerator json, StatusSurvey survey) throws IOException {
+        json.writeStringField("leader", survey.findLeaderAddress().orElse(null));
+        json.writeArrayFieldStart("metadata_servers");
+        for (Map.Entry<String, MetadataResponse> entry :
+                survey.responsesByAddress().entrySet()) {
+            writeMetadataServer(json, entry.getKey(), entry.getValue());
+        }
+        json.writeEndArray();
+        Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
+        if (leaderStatus.isPresent()) {
+            for (Map.Entry<String, Object> counter :
+                    getCounters(leaderStatus.get()).entrySet()) {
+                json.writeObjectField(counter.getKey(), counter.getValue());
+            }
+            json.writeArrayFieldStart("chunk_servers");
+            for (ChunkServerStatus server : leaderStatus.get().getStorage().getServersList()) {
+                writeChunkServer(json, server);
+            }
+            json.writeEndArray();
+        }
+        json.writeArrayFieldStart("alerts");
+        for (ServerAlert entry : survey.getAlerts()) {
+            json.writeStartObject();
+            json.writeStringField("server", entry.address());
+            json.writeStringField("kind", entry.alert().getKind());
+            json.writeStringField("cause", entry.alert().getCause());
+            json.writeStringField("remedy", entry.alert().getRemedy());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeMetadataServer(JsonGenerator json, String address, MetadataResponse response)
+            throws IOException {
+        json.writeStartObject();
+        json.writeStringField("address", address);
+        json.writeStringField("state", describeState(response));
+        if (response.hasFailure()) {
+            json.writeStringField("error", response.getFailure().getMessage());
+        } else {
+            MetadataServerStatus server = response.getClusterStatus().getServer();
+            json.writeNumberField("term", server.getTerm());
+            json.writeNumberField("applied_index", server.getAppliedIndex());
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeChunkServer(JsonGenerator json, ChunkServerStatus server) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("name", server.getName());
+        json.writeStringField("address", server.getEndpoint().getAddress());
+        json.writeStringField("failure_domain", server.getFailureDomain());
+        json.writeStringField("state", Ascii.toLowerCase(server.getState().name()));
+        json.writeNumberField("replica_count", server.getReplicaCount());
+        json.writeNumberField("capacity_bytes", server.getCapacityBytes());
+        json.writeNumberField("used_bytes", server.getUsedBytes());
+        json.writeNumberField("available_bytes", server.getAvailableBytes());
+        json.writeFieldName("failed_disks");
+        json.writeArray(server.getFailedDisksList().toArray(String[]::new), 0, server.getFailedDisksCount());
+        json.writeEndObject();
+    }
+
+    private static String describeState(MetadataResponse response) {
+        if (response.hasFailure()) {
+            return "unreachable";
+        }
+        return response.getClusterStatus().getServer().getIsLeader() ? "leader" : "follower";
+    }
+
+    private static ImmutableMap<String, Object> getCounters(ClusterStatus status) {
+        StorageStatus storage = status.getStorage();
+        return ImmutableMap.<String, Object>builder()
+                .put("view_complete", storage.getIsViewComplete())
+                .put("file_count", status.getFileCount())
+                .put("open_file_count", status.getOpenFileCount())
+                .put("recovering_file_count", storage.getRecoveringFileCount())
+                .put("session_count", status.getSessionCount())
+                .put("under_replicated_chunk_count", storage.getUnderReplicatedChunkCount())
+                .put("missing_chunk_count", storage.getMissingChunkCount())
+                .put("pending_delete_count", storage.getPendingDeleteCount())
+                .put("unknown_replica_count", storage.getUnknownReplicaCount())
+                .put("started_recovery_count", storage.getStartedRecoveryCount())
+                .put("issued_copy_count", storage.getIssuedCopyCount())
+                .put("issued_delete_count", storage.getIssuedDeleteCount())
+                .buildOrThrow();
+    }
+}
