@@ -1,5 +1,7 @@
 package io.leasefs.cli;
 
+import io.leasefs.cli.admin.AdminCommand;
+import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.cluster.ClusterCommand;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
@@ -40,6 +42,7 @@ public final class Main {
             ClusterCommand.class,
             MetadataServerCommand.class,
             ChunkServerCommand.class,
+            AdminCommand.class,
             BenchHelpEntry.class);
 
     @Option(
@@ -71,23 +74,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        SLF4JBridgeHandler.removeHandlersForRootLogger();
-        SLF4JBridgeHandler.install();
-        System.exit(createCommandLine(arguments).execute(arguments));
-    }
-
-    private static CommandLine createCommandLine(String[] arguments) {
         var commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        return commandLine
-                .setExpandAtFiles(false)
-                .setUsageHelpWidth(100)
-                .setUsageHelpLongOptionsMaxWidth(32)
-                .registerConverter(Duration.class, text -> convertValue(() -> Units.parseDuration(text)))
-                .registerConverter(Long.class, text -> convertValue(() -> Units.parseSize(text)))
-                .registerConverter(FilePath.class, text -> convertValue(() -> FilePath.parse(text)))
-                .setParameterExceptionHandler((error, _) -> handleUsageError(error))
-                .setExecutionExceptionHandler((error, _, _) -> handleFailure(error));
+        // System.exit would block after a signal, while record's shutdown hook waits for this thread's exit status.
+        Runtime.getRuntime().halt(CommandLines.executeCommand(commandLine, arguments));
     }
 
     /** Picocli reflects on every subcommand that is added, so a command line that starts with one gets only it. */
@@ -100,34 +90,5 @@ public final class Main {
             }
         }
         return SUBCOMMANDS;
-    }
-
-    private static <T> T convertValue(Callable<T> parser) throws Exception {
-        try {
-            return parser.call();
-        } catch (IllegalArgumentException | LeaseFsException error) {
-            throw new TypeConversionException(error.getMessage());
-        }
-    }
-
-    private static int handleUsageError(ParameterException error) {
-        CommandLine command = error.getCommandLine();
-        System.err.println("leasefs: " + error.getMessage());
-        if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
-            command.usage(System.err);
-        } else {
-            System.err.printf(
-                    "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
-        }
-        return ExitCode.USAGE;
-    }
-
-    private static int handleFailure(Exception error) {
-        if (error instanceof BrokenPipeException) {
-            return ExitCode.OK;
-        }
-        LoggerFactory.getLogger(Main.class).debug("Command failed", error);
-        ErrorMessages.printError(error);
-        return ExitCode.SOFTWARE;
     }
 }

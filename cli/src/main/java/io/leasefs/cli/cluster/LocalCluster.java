@@ -66,17 +66,25 @@ public final class LocalCluster implements AutoCloseable {
      * or the exit of this JVM kills its nodes and deletes that subdirectory.
      */
     public static LocalCluster startTemporary(Path parentDirectory, ClusterSettings settings) throws IOException {
-        Path path = Files.createTempDirectory(Files.createDirectories(parentDirectory), "leasefs-");
-        LocalCluster cluster = null;
+        LocalCluster cluster = createTemporary(parentDirectory, settings);
         try {
-            cluster = createCluster(path, settings, true);
-            Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
             cluster.start();
             return cluster;
         } catch (IOException | RuntimeException error) {
-            if (cluster != null) {
-                cluster.close();
-            }
+            cluster.close();
+            throw error;
+        }
+    }
+
+    /** Like {@link #startTemporary(Path, ClusterSettings)}, but only writes the configuration files. */
+    public static LocalCluster createTemporary(Path parentDirectory, ClusterSettings settings) throws IOException {
+        Path path = Files.createTempDirectory(Files.createDirectories(parentDirectory), "leasefs-");
+        try {
+            LocalCluster cluster = createCluster(path, settings, true);
+            cluster.directory.writeMissingConfigFiles(cluster.getNodes());
+            Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+            return cluster;
+        } catch (IOException error) {
             deleteDirectory(path);
             throw error;
         }

@@ -74,6 +74,11 @@ public final class LocalNode {
         return clusterDirectory.resolve("config").resolve(name + ".properties");
     }
 
+    /** Returns the optional file with extra JVM options for this node, in the syntax of a Java argument file. */
+    public Path getJvmOptionsFile() {
+        return getConfigFile().resolveSibling(name + ".jvm-options");
+    }
+
     /** Returns the pid of the node's JVM, if it is running or paused. */
     public OptionalLong findPid() {
         return pidFile.findRunningPid();
@@ -189,6 +194,11 @@ public final class LocalNode {
                     .put(
                             NodeCommand.OWNER_PID_VARIABLE,
                             Long.toString(ProcessHandle.current().pid()));
+        }
+        if (Files.exists(getJvmOptionsFile())) {
+            // Relative to the working directory, because the launcher splits this variable at spaces.
+            String option = "@" + getRunDirectory().relativize(getJvmOptionsFile());
+            builder.environment().merge("LEASEFS_JAVA_OPTIONS", option, (first, second) -> first + " " + second);
         }
         return builder.directory(getRunDirectory().toFile())
                 .redirectInput(new File("/dev/null"))

@@ -1,0 +1,78 @@
+package io.leasefs.cli.common;
+
+import io.leasefs.cli.cluster.ClusterCommand;
+import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
+import io.leasefs.cli.node.ChunkServerCommand;
+import io.leasefs.cli.node.MetadataServerCommand;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The value syntax, error output and exit statuses that all commands share. */
+public final class CommandLines {
+    private CommandLines() {}
+
+    /**
+     * Runs {@code commandLine}, whose subcommands must already be added, and returns the exit status. An option of the
+     * boxed type {@link Long} is a size.
+     */
+    public static int executeCommand(CommandLine commandLine, String... arguments) {
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+        return commandLine
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .registerConverter(Duration.class, text -> convertValue(() -> Units.parseDuration(text)))
+                .registerConverter(Long.class, text -> convertValue(() -> Units.parseSize(text)))
+                .registerConverter(FilePath.class, text -> convertValue(() -> FilePath.parse(text)))
+                .setParameterExceptionHandler((error, _) -> handleUsageError(error))
+                .setExecutionExceptionHandler((error, _, _) -> handleFailure(error))
+.execute(arguments);
+    }
+
+    private static <T> T convertValue(Callable<T> parser) throws Exception {
+        try {
+            return parser.call();
+        } catch (IllegalArgumentException | LeaseFsException error) {
+            throw new TypeConversionException(error.getMessage());
+        }
+    }
+
+    private static int handleUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        System.err.println("leasefs: " + error.getMessage());
+        if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
+            command.usage(System.err);
+        } else {
+            System.err.printf(
+                    "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int handleFailure(Exception error) {
+        if (error instanceof BrokenPipeException) {
+            return ExitCode.OK;
+        }
+        LoggerFactory.getLogger(CommandLines.class).debug("Command failed", error);
+        ErrorMessages.printError(error);
+        return ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,46 @@
+package io.leasefs.verification.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+
+/** The outcome of one run of {@code bin/leasefs}. */
+record CommandResult(int exitCode, ByteString stdout, String stderr) {
+    @CanIgnoreReturnValue
+    CommandResult assertSuccess() {
+        assertThat(exitCode).as("exit code; stderr: %s", stderr).isZero();
+        assertThat(stderr).doesNotContain("WARNING", "SLF4J", "Exception");
+        return this;
+    }
+
+    void assertFailure(String... expectedFragments) {
+        assertError(1, expectedFragments);
+    }
+
+    void assertUsageError(String... expectedFragments) {
+        assertError(2, expectedFragments);
+    }
+
+    String getText() {
+        return stdout.toString(UTF_8);
+    }
+
+    List<String> getLines() {
+        return getText().lines().toList();
+    }
+
+    JsonNode parseJson() throws IOException {
+        return new ObjectMapper().readTree(assertSuccess().getText());
+    }
+
+    private void assertError(int expectedExitCode, String... expectedFragments) {
+        assertThat(exitCode).as("exit code; stderr: %s", stderr).isEqualTo(expectedExitCode);
+        assertThat(stderr).contains("leasefs: ").contains(expectedFragments).doesNotContain("\tat ", "Exception");
+    }
+}

@@ -1,0 +1,62 @@
+package io.leasefs.verification.acceptance;
+
+import io.leasefs.cli.cluster.Launcher;
+import io.leasefs.cli.node.NodeCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Runs {@code bin/leasefs} in the C locale, and kills the commands that are still running when it is closed. */
+final class CommandRunner implements AutoCloseable {
+    private final Map<String, String> environment;
+    private final List<Process> processes = new ArrayList<>();
+
+    /** {@code homeDirectory} replaces the user's home, so that no command finds a real default cluster. */
+    CommandRunner(Path homeDirectory, Path clientConfigFile) {
+        environment = Map.of(
+                "LC_ALL", "C",
+                "HOME", homeDirectory.toString(),
+                "LEASEFS_CONFIG", clientConfigFile.toString());
+    }
+
+    ProcessBuilder createProcessBuilder(String... arguments) {
+        ProcessBuilder builder = Launcher.createProcessBuilder(arguments);
+        builder.environment().putAll(environment);
+        builder.environment()
+                .put(NodeCommand.OWNER_PID_VARIABLE, Long.toString(ProcessHandle.current().pid()));
+        return builder;
+    }
+
+    Process startProcess(ProcessBuilder builder) throws IOException {
+        processes.add(builder.start());
+        return processes.getLast();
+    }
+
+    RunningCommand startCommand(String... arguments) throws IOException {
+        return new RunningCommand(startProcess(createProcessBuilder(arguments)));
+    }
+
+    CommandResult runCommand(String... arguments) throws Exception {
+        return runCommand(createProcessBuilder(arguments));
+    }
+
+    CommandResult runCommand(ProcessBuilder builder) throws Exception {
+        var command = new RunningCommand(startProcess(builder));
+        command.closeInput();
+        return command.waitForExit();
+    }
+
+    CommandResult runWithInput(byte[] input, String... arguments) throws Exception {
+        RunningCommand command = startCommand(arguments);
+        command.writeInput(input);
+        command.closeInput();
+        return command.waitForExit();
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+}

@@ -1,0 +1,85 @@
+package io.leasefs.verification.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.cli.cluster.ProcessSignals;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** A process whose output is collected while it runs. */
+final class RunningCommand {
+    private final Process process;
+    private final ByteString.Output stdout = ByteString.newOutput();
+    private final ByteString.Output stderr = ByteString.newOutput();
+    private final List<Thread> collectors;
+
+    RunningCommand(Process process) {
+        this.process = process;
+        this.collectors = List.of(
+                startCollector(process.getInputStream(), stdout), startCollector(process.getErrorStream(), stderr));
+    }
+
+    void writeInput(byte[] bytes) throws IOException {
+        process.getOutputStream().write(bytes);
+        process.getOutputStream().flush();
+    }
+
+    void closeInput() throws IOException {
+        process.getOutputStream().close();
+    }
+
+    void sendSignal(String signalName) throws IOException {
+        ProcessSignals.sendSignal(process.pid(), signalName);
+    }
+
+    int getOutputSize() {
+        return stdout.size();
+    }
+
+    String getErrorText() {
+        return stderr.toByteString().toString(UTF_8);
+    }
+
+    /** Returns the lengths that {@code record} has printed so far. */
+    List<Long> getAcknowledgedLengths() {
+        String text = stdout.toByteString().toString(UTF_8);
+        return text.substring(0, text.lastIndexOf('\n') + 1)
+                .lines()
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    void waitForAcknowledgement(long length) throws Exception {
+        Conditions.waitUntil("length " + length + " is acknowledged", () -> {
+            assertThat(process.isAlive()).as("is running: %s", getErrorText()).isTrue();
+            return getAcknowledgedLengths().contains(length);
+        });
+    }
+
+    CommandResult waitForExit() throws InterruptedException {
+        assertThat(process.waitFor(Conditions.TIMEOUT))
+                .as("has exited: %s", getErrorText())
+                .isTrue();
+        for (Thread collector : collectors) {
+            assertThat(collector.join(Conditions.TIMEOUT))
+                    .as("no descendant holds the command's stdio")
+                    .isTrue();
+        }
+        return new CommandResult(process.exitValue(), stdout.toByteString(), getErrorText());
+    }
+
+    private static Thread startCollector(InputStream input, OutputStream output) {
+        return Thread.ofPlatform().daemon().start(() -> {
+            try (input) {
+                input.transferTo(output);
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        });
+    }
+}
