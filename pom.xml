@@ -33,7 +33,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <!-- Netty writes and protocol callbacks report failures through listeners, not returned futures. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
-    <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leasefs -XepOpt:NullAway:UnannotatedSubPackages=io.leasefs.[a-z]+.wire</nullaway.options>
+    <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leasefs -XepOpt:NullAway:UnannotatedSubPackages=io.leasefs.[a-z]+.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullaway.options>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.options>
   </properties>
 

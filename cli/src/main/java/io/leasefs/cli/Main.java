@@ -5,6 +5,22 @@ import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.cluster.ClusterCommand;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
+import io.leasefs.cli.common.ProductVersion;
+import io.leasefs.cli.record.RecordCommand;
+import io.leasefs.cli.file.PutCommand;
+import io.leasefs.cli.file.GetCommand;
+import io.leasefs.cli.file.CatCommand;
+import io.leasefs.cli.file.TailCommand;
+import io.leasefs.cli.file.ListCommand;
+import io.leasefs.cli.file.MakeDirectoryCommand;
+import io.leasefs.cli.file.MoveCommand;
+import io.leasefs.cli.file.RemoveCommand;
+import io.leasefs.cli.file.DiskUsageCommand;
+import io.leasefs.cli.file.DiskFreeCommand;
+import io.leasefs.cli.file.StatCommand;
+import io.leasefs.cli.file.RecoverLeaseCommand;
+import io.leasefs.cli.file.FsckCommand;
+import io.leasefs.cli.file.HadoopClasspathCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
 import io.leasefs.protocol.FilePath;
@@ -30,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "leasefs",
         description = "LeaseFS is a replicated file system for large, append-written files.",
+        versionProvider = ProductVersion.class,
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "",
@@ -40,7 +57,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoHelpEntry.class,
             ClusterCommand.class,
-            MetadataServerCommand.class,
+RecordCommand.class,PutCommand.class,GetCommand.class,CatCommand.class,TailCommand.class,ListCommand.class,MakeDirectoryCommand.class,MoveCommand.class,RemoveCommand.class,DiskUsageCommand.class,DiskFreeCommand.class,StatCommand.class,RecoverLeaseCommand.class,FsckCommand.class,HadoopClasspathCommand.class,MetadataServerCommand.class,
             ChunkServerCommand.class,
             AdminCommand.class,
             BenchHelpEntry.class);
@@ -62,6 +79,9 @@ public final class Main {
             order = Integer.MAX_VALUE,
             description = "Print this help and exit.")
     boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version and exit.")
+    boolean isVersionRequested;
 
     /** bin/leasefs runs this command from the benchmarks module. */
     @Command(name = "demo", description = "Record feeds on a temporary cluster while nodes fail, and verify them.")

@@ -5,6 +5,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import io.leasefs.cli.admin.StatusSurvey.ServerAlert;
 import io.leasefs.cli.common.ByteCounts;
+import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -53,11 +54,7 @@ final class AdminStatusCommand extends Subcommand {
             stdout.printLine("");
             printChunkServers(leaderStatus.get().getStorage().getServersList());
             stdout.printLine("");
-            stdout.printTable(getCounters(leaderStatus.get()).entrySet().stream()
-                    .map(counter -> List.of(
-                            counter.getKey().replace('_', ' '),
-                            counter.getValue().toString()))
-                    .toList());
+stdout.printFields(getCounters(leaderStatus.get()));
         }
         stdout.printLine("%nAlerts: %d", survey.getAlerts().size());
         for (ServerAlert entry : survey.getAlerts()) {
@@ -115,10 +112,7 @@ final class AdminStatusCommand extends Subcommand {
         json.writeEndArray();
         Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
         if (leaderStatus.isPresent()) {
-            for (Map.Entry<String, Object> counter :
-                    getCounters(leaderStatus.get()).entrySet()) {
-                json.writeObjectField(counter.getKey(), counter.getValue());
-            }
+StandardOutput.writeFields(json, getCounters(leaderStatus.get()));
             json.writeArrayFieldStart("chunk_servers");
             for (ChunkServerStatus server : leaderStatus.get().getStorage().getServersList()) {
                 writeChunkServer(json, server);

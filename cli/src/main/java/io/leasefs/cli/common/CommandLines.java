@@ -47,7 +47,8 @@ public final class CommandLines {
 .execute(arguments);
     }
 
-    private static <T> T convertValue(Callable<T> parser) throws Exception {
+    /** Runs {@code parser}, and turns its rejection of an argument into a usage error. */
+    public static <T> T convertValue(Callable<T> parser) throws Exception {
         try {
             return parser.call();
         } catch (IllegalArgumentException | LeaseFsException error) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 
 /** Unbuffered stdout. Unlike {@link System#out}, it reports a failed write. */
@@ -60,6 +61,18 @@ public final class StandardOutput extends OutputStream {
             json.writeEndObject();
         }
         printLine("%s", text);
+    }
+
+    /** Writes {@code fields}, whose values are strings, numbers or booleans. */
+    public static void writeFields(JsonGenerator json, Map<String, Object> fields) throws IOException {
+        for (Map.Entry<String, Object> field : fields.entrySet()) {
+            json.writeObjectField(field.getKey(), field.getValue());
+        }
+    }
+
+    /** Prints one line for each of {@code fields}. */
+    public void printFields(Map<String, Object> fields) throws IOException {
+        printTable(fields.entrySet().stream().map(field -> List.of(field.getKey(), field.getValue().toString())).toList());
     }
 
     /** Prints {@code rows}, which have equal sizes, in left-aligned columns. */

@@ -1,0 +1,24 @@
+package io.leasefs.cli.file;
+
+import java.util.List;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.cli.common.ClientCommand;
+import java.io.IOException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Command;
+@Command(name = "cat", description = "Print files. An open file ends at its last flush.")
+public final class CatCommand extends ClientCommand {
+    @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files.")
+    List<FilePath> paths;
+
+    @Override
+    protected void runWithClient(LeaseFsClient client) throws IOException {
+        runOnEachPath(paths, path -> {
+            try (LeaseFsInputStream input = client.openFile(path)) {
+                StreamCopier.copyStream(input, stdout);
+            }
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package io.leasefs.cli.file;
+
+import io.leasefs.protocol.wire.ErrorCode;
+
+import io.leasefs.protocol.error.LeaseFsException;
+import java.util.List;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.cli.common.ClientCommand;
+import java.io.IOException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+@Command(name = "rm", description = "Delete files or directories.")
+public final class RemoveCommand extends ClientCommand {
+    @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files or directories.")
+    List<FilePath> paths;
+
+    @Option(names = {"-r", "-R", "--recursive"}, description = "Delete directories with their contents.")
+    boolean isRecursive;
+
+    @Option(names = {"-f", "--force"}, description = "Ignore missing paths.")
+    boolean ignoresMissingPaths;
+
+    @Override
+    protected void runWithClient(LeaseFsClient client) throws IOException {
+        runOnEachPath(paths, path -> {
+            try {
+                if (!isRecursive && Listings.isDirectory(client, path)) {
+                    throw LeaseFsException.create(ErrorCode.IS_DIRECTORY, "%s is a directory; -r deletes it", path);
+                }
+                client.deletePath(path, isRecursive);
+            } catch (NotFoundException error) {
+                if (!ignoresMissingPaths) {
+                    throw error;
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,43 @@
+package io.leasefs.cli.file;
+
+import com.google.common.collect.ImmutableMap;
+
+import java.time.Instant;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.cli.common.ClientCommand;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Parameters;
+import io.leasefs.cli.common.StandardOutput;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import io.leasefs.client.FileStatus;
+@Command(name = "stat", description = "Print the type, length and state of a path.")
+public final class StatCommand extends ClientCommand {
+    @Parameters(paramLabel = "PATH", description = "The file or directory.")
+    FilePath path;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean isJson;
+
+    @Override
+    protected void runWithClient(LeaseFsClient client) throws IOException {
+        FileStatus status = client.getStatus(path.toString());
+        Map<String, Object> fields = ImmutableMap.of(
+                "path", status.path(),
+                "type", status.isDirectory() ? "directory" : "file",
+                "length", status.length(),
+                "open", status.isOpen(),
+                "recovering", status.isRecovering(),
+                "id", status.inodeId(),
+                "modification_time", Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
+                "chunk_count", status.chunkCount(),
+                "chunk_size", status.chunkSizeBytes());
+        if (isJson) {
+            stdout.printJson(json -> StandardOutput.writeFields(json, fields));
+        } else {
+            stdout.printFields(fields);
+        }
+    }
+}

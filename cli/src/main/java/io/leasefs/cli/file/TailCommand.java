@@ -1,0 +1,37 @@
+package io.leasefs.cli.file;
+
+import io.leasefs.protocol.FilePath;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.cli.common.ClientCommand;
+import java.io.IOException;
+import picocli.CommandLine.Parameters;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+@Command(name = "tail", description = "Follow a live file, or print the end of a file.")
+public final class TailCommand extends ClientCommand {
+    private static final long DEFAULT_TAIL_BYTES = 1024;
+
+    @Parameters(paramLabel = "PATH", description = "The file.")
+    FilePath path;
+
+    @Option(names = {"-f", "--follow"}, description = "Print each flush until the file is closed.")
+    boolean shouldFollow;
+
+    @Option(
+            names = {"-c", "--bytes"},
+            paramLabel = "SIZE",
+            description = "Start this far before the end (default: the whole file with -f, else 1KiB).")
+    Optional<Long> tailBytes = Optional.empty();
+
+    @Override
+    protected void runWithClient(LeaseFsClient client) throws IOException {
+        try (LeaseFsInputStream input = client.openFile(path.toString())) {
+            long byteCount = tailBytes.orElse(shouldFollow ? Long.MAX_VALUE : DEFAULT_TAIL_BYTES);
+            input.seek(Math.max(0, input.getLength() - byteCount));
+            input.setFollowing(shouldFollow);
+            StreamCopier.copyStream(input, stdout);
+        }
+    }
+}
