@@ -8,11 +8,22 @@
   </parent>
   <artifactId>leasefs-verification</artifactId>
 
+  <properties>
+    <!-- One test JVM per five cores, and at least one: a test class may start a cluster of nine more JVMs. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.leasefs</groupId>
       <artifactId>leasefs-cli</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

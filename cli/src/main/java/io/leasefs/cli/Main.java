@@ -1,46 +1,33 @@
 package io.leasefs.cli;
 
 import io.leasefs.cli.admin.AdminCommand;
-import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.cluster.ClusterCommand;
-import io.leasefs.cli.common.ErrorMessages;
-import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
+import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.common.ProductVersion;
-import io.leasefs.cli.record.RecordCommand;
-import io.leasefs.cli.file.PutCommand;
-import io.leasefs.cli.file.GetCommand;
 import io.leasefs.cli.file.CatCommand;
-import io.leasefs.cli.file.TailCommand;
+import io.leasefs.cli.file.DiskFreeCommand;
+import io.leasefs.cli.file.DiskUsageCommand;
+import io.leasefs.cli.file.FsckCommand;
+import io.leasefs.cli.file.GetCommand;
+import io.leasefs.cli.file.HadoopClasspathCommand;
 import io.leasefs.cli.file.ListCommand;
 import io.leasefs.cli.file.MakeDirectoryCommand;
 import io.leasefs.cli.file.MoveCommand;
-import io.leasefs.cli.file.RemoveCommand;
-import io.leasefs.cli.file.DiskUsageCommand;
-import io.leasefs.cli.file.DiskFreeCommand;
-import io.leasefs.cli.file.StatCommand;
+import io.leasefs.cli.file.PutCommand;
 import io.leasefs.cli.file.RecoverLeaseCommand;
-import io.leasefs.cli.file.FsckCommand;
-import io.leasefs.cli.file.HadoopClasspathCommand;
+import io.leasefs.cli.file.RemoveCommand;
+import io.leasefs.cli.file.StatCommand;
+import io.leasefs.cli.file.TailCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
-import io.leasefs.protocol.FilePath;
-import io.leasefs.protocol.config.Units;
-import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.cli.record.RecordCommand;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code leasefs} command. Exit status is 0 for success, 1 for failure and 2 for wrong usage. */
 @Command(
@@ -57,7 +44,22 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoHelpEntry.class,
             ClusterCommand.class,
-RecordCommand.class,PutCommand.class,GetCommand.class,CatCommand.class,TailCommand.class,ListCommand.class,MakeDirectoryCommand.class,MoveCommand.class,RemoveCommand.class,DiskUsageCommand.class,DiskFreeCommand.class,StatCommand.class,RecoverLeaseCommand.class,FsckCommand.class,HadoopClasspathCommand.class,MetadataServerCommand.class,
+            RecordCommand.class,
+            PutCommand.class,
+            GetCommand.class,
+            CatCommand.class,
+            TailCommand.class,
+            ListCommand.class,
+            MakeDirectoryCommand.class,
+            MoveCommand.class,
+            RemoveCommand.class,
+            DiskUsageCommand.class,
+            DiskFreeCommand.class,
+            StatCommand.class,
+            RecoverLeaseCommand.class,
+            FsckCommand.class,
+            HadoopClasspathCommand.class,
+            MetadataServerCommand.class,
             ChunkServerCommand.class,
             AdminCommand.class,
             BenchHelpEntry.class);

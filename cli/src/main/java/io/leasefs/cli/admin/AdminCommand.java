@@ -34,7 +34,9 @@ public final class AdminCommand {
         abstract AdminRequest.Builder createRequest();
 
         String selectServer(MetadataProbe probe, List<String> addresses) throws IOException {
-            return probe.waitForLeader(addresses, MetadataProbe.ELECTION_TIMEOUT).getServer().getAddress();
+            return probe.waitForLeader(addresses, MetadataProbe.ELECTION_TIMEOUT)
+                    .getServer()
+                    .getAddress();
         }
 
         @Override

@@ -54,7 +54,7 @@ final class AdminStatusCommand extends Subcommand {
             stdout.printLine("");
             printChunkServers(leaderStatus.get().getStorage().getServersList());
             stdout.printLine("");
-stdout.printFields(getCounters(leaderStatus.get()));
+            stdout.printFields(getCounters(leaderStatus.get()));
         }
         stdout.printLine("%nAlerts: %d", survey.getAlerts().size());
         for (ServerAlert entry : survey.getAlerts()) {
@@ -74,7 +74,11 @@ stdout.printFields(getCounters(leaderStatus.get()));
             MetadataServerStatus server = response.getClusterStatus().getServer();
             rows.add(
                     response.hasFailure()
-                            ? List.of(address, "-", "-", "unreachable: " + response.getFailure().getMessage())
+                            ? List.of(
+                                    address,
+                                    "-",
+                                    "-",
+                                    "unreachable: " + response.getFailure().getMessage())
                             : List.of(
                                     address,
                                     Long.toString(server.getTerm()),
@@ -86,8 +90,8 @@ stdout.printFields(getCounters(leaderStatus.get()));
 
     private void printChunkServers(List<ChunkServerStatus> servers) throws IOException {
         var rows = new ArrayList<List<String>>();
-        rows.add(List.of(
-                "CHUNK SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "USED", "AVAILABLE", "FAILED DISKS"));
+        rows.add(
+                List.of("CHUNK SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "USED", "AVAILABLE", "FAILED DISKS"));
         for (ChunkServerStatus server : servers) {
             rows.add(List.of(
                     server.getName(),
@@ -112,7 +116,7 @@ stdout.printFields(getCounters(leaderStatus.get()));
         json.writeEndArray();
         Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
         if (leaderStatus.isPresent()) {
-StandardOutput.writeFields(json, getCounters(leaderStatus.get()));
+            StandardOutput.writeFields(json, getCounters(leaderStatus.get()));
             json.writeArrayFieldStart("chunk_servers");
             for (ChunkServerStatus server : leaderStatus.get().getStorage().getServersList()) {
                 writeChunkServer(json, server);

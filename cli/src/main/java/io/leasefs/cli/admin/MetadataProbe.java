@@ -2,6 +2,7 @@ package io.leasefs.cli.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -10,19 +11,18 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
-import io.leasefs.cli.common.Deadline;
-import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends single requests to chosen metadata servers. Unlike a client, it needs no leader and never retries. */

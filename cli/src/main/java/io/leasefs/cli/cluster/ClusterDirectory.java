@@ -108,7 +108,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         Map<String, String> properties = createClientProperties();
         properties.put(ADDRESS, node.getAddress());
         // Relative, so that a stopped cluster's directory can be moved.
-        Path dataDirectory = node.getConfigFile().getParent().relativize(node.getDataDirectory());
+        Path dataDirectory = node.getConfigFile().resolveSibling("").relativize(node.getDataDirectory());
         if (node.getRole() == Role.METADATA) {
             properties.put(DATA_DIRECTORY, dataDirectory.toString());
             properties.putAll(settings.toPolicyProperties());

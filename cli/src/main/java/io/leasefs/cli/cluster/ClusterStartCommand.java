@@ -65,7 +65,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
         long stoppedCount =
                 cluster.getNodes().stream().filter(node -> !node.isRunning()).count();
         System.err.printf(
-                "Starting %d of %d nodes in %s%n", stoppedCount, cluster.getNodes().size(), cluster.getDirectory());
+                "Starting %d of %d nodes in %s%n",
+                stoppedCount, cluster.getNodes().size(), cluster.getDirectory());
         cluster.start();
         stdout.printLine("The cluster is ready. Client configuration: %s", cluster.getClientConfigFile());
     }

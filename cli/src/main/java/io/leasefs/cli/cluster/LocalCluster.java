@@ -222,7 +222,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Waits for a leader, and returns its status. */
     public ClusterStatus getLeaderStatus() throws IOException {
         return getProbe()
-                .waitForLeader(metadataServers.stream().map(LocalNode::getAddress).toList(), START_TIMEOUT);
+                .waitForLeader(
+                        metadataServers.stream().map(LocalNode::getAddress).toList(), START_TIMEOUT);
     }
 
     /** Releases this object's threads and sockets. A temporary cluster is also killed and deleted. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -163,7 +164,9 @@ public final class LocalNode {
 
     boolean isListening() {
         try (var socket = new Socket()) {
-            socket.connect(new InetSocketAddress(PortRange.LOOPBACK_HOST, port), CONNECT_TIMEOUT_MILLIS);
+            socket.connect(
+                    new InetSocketAddress(InetAddress.ofLiteral(PortRange.LOOPBACK_HOST), port),
+                    CONNECT_TIMEOUT_MILLIS);
             return true;
         } catch (IOException error) {
             return false;

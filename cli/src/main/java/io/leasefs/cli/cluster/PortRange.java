@@ -3,6 +3,7 @@ package io.leasefs.cli.cluster;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public final class PortRange implements AutoCloseable {
             var range = new PortRange(ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount));
             try {
                 for (int port = range.basePort; port < range.basePort + portCount; port++) {
-                    range.reservations.add(new DatagramSocket(new InetSocketAddress(LOOPBACK_HOST, port)));
+                    range.reservations.add(
+                            new DatagramSocket(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK_HOST), port)));
                     checkPortIsFree(port);
                 }
                 return range;
@@ -48,7 +50,7 @@ public final class PortRange implements AutoCloseable {
     static void checkPortIsFree(int port) throws IOException {
         try (var socket = new ServerSocket()) {
             socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(LOOPBACK_HOST, port));
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK_HOST), port));
         }
     }
 

@@ -1,10 +1,11 @@
 package io.leasefs.cli.common;
 
-import io.leasefs.protocol.error.LeaseFsException;
-import java.util.List;
-import io.leasefs.protocol.FilePath;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
 import java.io.IOException;
+import java.util.List;
+
 /** A command that works through a {@link LeaseFsClient}. */
 public abstract class ClientCommand extends Subcommand {
     /** An operation on one of a command's paths. */

@@ -1,26 +1,16 @@
 package io.leasefs.cli.common;
 
-import io.leasefs.cli.cluster.ClusterCommand;
-import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
-import io.leasefs.cli.node.ChunkServerCommand;
-import io.leasefs.cli.node.MetadataServerCommand;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -44,7 +34,7 @@ public final class CommandLines {
                 .registerConverter(FilePath.class, text -> convertValue(() -> FilePath.parse(text)))
                 .setParameterExceptionHandler((error, _) -> handleUsageError(error))
                 .setExecutionExceptionHandler((error, _, _) -> handleFailure(error))
-.execute(arguments);
+                .execute(arguments);
     }
 
     /** Runs {@code parser}, and turns its rejection of an argument into a usage error. */

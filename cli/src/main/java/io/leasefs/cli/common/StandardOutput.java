@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.Locale;
+import java.util.Map;
 
 /** Unbuffered stdout. Unlike {@link System#out}, it reports a failed write. */
 public final class StandardOutput extends OutputStream {
@@ -72,7 +72,9 @@ public final class StandardOutput extends OutputStream {
 
     /** Prints one line for each of {@code fields}. */
     public void printFields(Map<String, Object> fields) throws IOException {
-        printTable(fields.entrySet().stream().map(field -> List.of(field.getKey(), field.getValue().toString())).toList());
+        printTable(fields.entrySet().stream()
+                .map(field -> List.of(field.getKey(), field.getValue().toString()))
+                .toList());
     }
 
     /** Prints {@code rows}, which have equal sizes, in left-aligned columns. */
@@ -86,7 +88,8 @@ public final class StandardOutput extends OutputStream {
         for (List<String> row : rows) {
             var line = new StringBuilder();
             for (int column = 0; column < widths.length; column++) {
-                line.append(row.get(column)).repeat(' ', widths[column] - row.get(column).length() + 2);
+                line.append(row.get(column))
+                        .repeat(' ', widths[column] - row.get(column).length() + 2);
             }
             printLine("%s", line.toString().stripTrailing());
         }

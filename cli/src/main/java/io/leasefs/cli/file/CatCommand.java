@@ -1,13 +1,14 @@
 package io.leasefs.cli.file;
 
-import java.util.List;
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsInputStream;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.protocol.FilePath;
 import java.io.IOException;
-import picocli.CommandLine.Parameters;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "cat", description = "Print files. An open file ends at its last flush.")
 public final class CatCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files.")

@@ -1,15 +1,15 @@
 package io.leasefs.cli.file;
 
-import java.util.function.ToLongFunction;
-
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import io.leasefs.protocol.wire.ChunkServerStatus;
-import java.util.ArrayList;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.wire.ChunkServerStatus;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
 @Command(name = "df", description = "Print the raw space of the live chunk servers. Each byte is stored three times.")
 public final class DiskFreeCommand extends ClientCommand {
     @Mixin

@@ -1,13 +1,14 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
-import java.io.IOException;
-import io.leasefs.protocol.wire.FileHealth;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Command;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.wire.FileHealth;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "fsck", description = "Check that every chunk has three current replicas. Exit status is 0 only if so.")
 public final class FsckCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", defaultValue = "/", description = "A directory or file (default: /).")
@@ -22,7 +23,8 @@ public final class FsckCommand extends ClientCommand {
     protected void runWithClient(LeaseFsClient client) throws IOException {
         new Listings(client, true).visitTree(path.toString(), this::checkEntry);
         stdout.printLine(
-                "%d files, %d chunks, %d under-replicated, %d missing", fileCount, chunkCount, underReplicatedCount, missingCount);
+                "%d files, %d chunks, %d under-replicated, %d missing",
+                fileCount, chunkCount, underReplicatedCount, missingCount);
         if (underReplicatedCount + missingCount > 0) {
             throw new IOException("%d chunks under %s lack three current replicas; see 'leasefs admin status'"
                     .formatted(underReplicatedCount + missingCount, path));
@@ -41,7 +43,10 @@ public final class FsckCommand extends ClientCommand {
         if (health.getUnderReplicatedChunkCount() + health.getMissingChunkCount() > 0) {
             stdout.printLine(
                     "%s: %d chunks, %d under-replicated, %d missing",
-                    entry.path(), health.getChunkCount(), health.getUnderReplicatedChunkCount(), health.getMissingChunkCount());
+                    entry.path(),
+                    health.getChunkCount(),
+                    health.getUnderReplicatedChunkCount(),
+                    health.getMissingChunkCount());
         }
     }
 }

@@ -1,22 +1,23 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.protocol.FilePath;
-import picocli.CommandLine.Mixin;
-import io.leasefs.client.LeaseFsClient;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import picocli.CommandLine.Command;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.Channels;
-import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
-import io.leasefs.client.LeaseFsInputStream;
-import java.util.UUID;
 import io.leasefs.cli.common.ClientCommand;
-import picocli.CommandLine.Parameters;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.protocol.FilePath;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "get", description = "Copy a file out of LeaseFS. A failed copy leaves LOCAL as it was.")
 public final class GetCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "PATH", description = "The file. An open one ends at its last flush.")
@@ -48,8 +49,9 @@ public final class GetCommand extends ClientCommand {
     }
 
     private void replaceFile(LeaseFsInputStream input, Path localFile) throws IOException {
-        if (!Files.isDirectory(localFile.getParent())) {
-            throw new NoSuchFileException(String.valueOf(localFile.getParent()));
+        Path parentDirectory = localFile.resolveSibling("");
+        if (!Files.isDirectory(parentDirectory)) {
+            throw new NoSuchFileException(parentDirectory.toString());
         }
         Path temporaryFile = localFile.resolveSibling(".leasefs-" + UUID.randomUUID() + ".tmp");
         // Covers SIGINT and SIGTERM.

@@ -1,18 +1,19 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.cli.common.ProductVersion;
-
-import java.nio.file.Path;
-import java.io.IOException;
-import picocli.CommandLine.Command;
 import io.leasefs.cli.cluster.Launcher;
-import java.nio.file.Files;
+import io.leasefs.cli.common.ProductVersion;
 import io.leasefs.cli.common.Subcommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+
 @Command(name = "hadoop-classpath", description = "Print the path of the Hadoop adapter jar.")
 public final class HadoopClasspathCommand extends Subcommand {
     @Override
     protected void runCommand() throws IOException {
-        Path jarFile = Launcher.getHomeDirectory().resolve("hadoop/target/leasefs-hadoop-" + ProductVersion.readVersion() + ".jar");
+        Path jarFile = Launcher.getHomeDirectory()
+                .resolve("hadoop/target/leasefs-hadoop-" + ProductVersion.readVersion() + ".jar");
         if (!Files.isRegularFile(jarFile)) {
             throw new IOException(jarFile + " does not exist. Build it with 'bin/maven -DskipTests package'.");
         }

@@ -1,17 +1,18 @@
 package io.leasefs.cli.file;
 
-import java.util.List;
-import io.leasefs.protocol.FilePath;
-import picocli.CommandLine.Mixin;
-import io.leasefs.client.LeaseFsClient;
-import java.io.IOException;
-import java.time.temporal.ChronoUnit;
-import io.leasefs.client.FileStatus;
-import picocli.CommandLine.Command;
-import java.time.Instant;
 import io.leasefs.cli.common.ClientCommand;
-import picocli.CommandLine.Parameters;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "ls", description = "List directories.")
 public final class ListCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", defaultValue = "/", description = "Directories or files (default: /).")
@@ -20,7 +21,9 @@ public final class ListCommand extends ClientCommand {
     @Option(names = "-l", description = "Add the state, the length and the modification time.")
     boolean isLongFormat;
 
-    @Option(names = {"-R", "--recursive"}, description = "List the full path of everything below PATH.")
+    @Option(
+            names = {"-R", "--recursive"},
+            description = "List the full path of everything below PATH.")
     boolean isRecursive;
 
     @Mixin
@@ -33,7 +36,10 @@ public final class ListCommand extends ClientCommand {
             if (isRecursive) {
                 listings.visitTree(path, entry -> printEntry(entry, true));
             } else {
-                listings.visitEntries(path, entry -> printEntry(entry, paths.size() > 1 || entry.path().equals(path)));
+                listings.visitEntries(
+                        path,
+                        entry -> printEntry(
+                                entry, paths.size() > 1 || entry.path().equals(path)));
             }
         });
     }

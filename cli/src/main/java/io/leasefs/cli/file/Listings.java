@@ -1,10 +1,11 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.client.LeaseFsClient;
-import java.io.IOException;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.protocol.error.NotFoundException;
+import java.io.IOException;
+
 /** Reads directories page by page, so that memory does not grow with their size. */
 record Listings(LeaseFsClient client, boolean includeHealth) {
     interface EntryVisitor {

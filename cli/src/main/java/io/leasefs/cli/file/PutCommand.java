@@ -1,18 +1,19 @@
 package io.leasefs.cli.file;
 
-import picocli.CommandLine.Mixin;
-import io.leasefs.client.LeaseFsClient;
-import java.io.IOException;
-import io.leasefs.client.LeaseFsOutputStream;
-import java.nio.file.Path;
+import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.CreateOptions;
-import picocli.CommandLine.Command;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.error.AlreadyExistsException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import io.leasefs.cli.common.ClientCommand;
-import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.leasefs.protocol.error.AlreadyExistsException;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "put", description = "Copy a local file into LeaseFS. It appears whole or not at all.")
 public final class PutCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "LOCAL", description = "The local file, or - for stdin.")
@@ -25,7 +26,9 @@ public final class PutCommand extends ClientCommand {
             description = "The new file, or its directory. Missing parent directories are created.")
     TargetPath target;
 
-    @Option(names = {"-f", "--overwrite"}, description = "Replace an existing file.")
+    @Option(
+            names = {"-f", "--overwrite"},
+            description = "Replace an existing file.")
     boolean shouldOverwrite;
 
     @Mixin
@@ -44,12 +47,19 @@ public final class PutCommand extends ClientCommand {
             throw new IOException(localPath + ": Is a directory");
         }
         try (InputStream input = Files.newInputStream(localPath)) {
-            publishFile(client, input, Files.size(localPath), target.resolveName(client, localPath.getFileName().toString()));
+            publishFile(
+                    client,
+                    input,
+                    Files.size(localPath),
+                    target.resolveName(client, localPath.getFileName().toString()));
         }
     }
 
     private void publishFile(LeaseFsClient client, InputStream input, long totalBytes, String path) throws IOException {
-        var options = CreateOptions.DEFAULT.withOverwrite(shouldOverwrite).withCreateParents(true).withPublishOnClose(true);
+        var options = CreateOptions.DEFAULT
+                .withOverwrite(shouldOverwrite)
+                .withCreateParents(true)
+                .withPublishOnClose(true);
         try {
             // No try-with-resources: a close after a failed read would publish a partial file. Closing the client
             // aborts the stream instead.

@@ -1,12 +1,15 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
 import java.io.IOException;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Command;
-@Command(name = "recover-lease", description = "Fence a file's writer, wait until the file is closed, and print its length.")
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "recover-lease",
+        description = "Fence a file's writer, wait until the file is closed, and print its length.")
 public final class RecoverLeaseCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", description = "The file.")
     FilePath path;

@@ -1,26 +1,30 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.protocol.wire.ErrorCode;
-
-import io.leasefs.protocol.error.LeaseFsException;
-import java.util.List;
-import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
-import picocli.CommandLine.Parameters;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "rm", description = "Delete files or directories.")
 public final class RemoveCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files or directories.")
     List<FilePath> paths;
 
-    @Option(names = {"-r", "-R", "--recursive"}, description = "Delete directories with their contents.")
+    @Option(
+            names = {"-r", "-R", "--recursive"},
+            description = "Delete directories with their contents.")
     boolean isRecursive;
 
-    @Option(names = {"-f", "--force"}, description = "Ignore missing paths.")
+    @Option(
+            names = {"-f", "--force"},
+            description = "Ignore missing paths.")
     boolean ignoresMissingPaths;
 
     @Override

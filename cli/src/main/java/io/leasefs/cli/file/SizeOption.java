@@ -2,9 +2,12 @@ package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ByteCounts;
 import picocli.CommandLine.Option;
+
 /** The {@code -h} option. */
 final class SizeOption {
-    @Option(names = {"-h", "--human-readable"}, description = "Print sizes like 1.5GiB, not as byte counts.")
+    @Option(
+            names = {"-h", "--human-readable"},
+            description = "Print sizes like 1.5GiB, not as byte counts.")
     boolean isHumanReadable;
 
     String formatSize(long byteCount) {

@@ -1,18 +1,18 @@
 package io.leasefs.cli.file;
 
 import com.google.common.collect.ImmutableMap;
-
-import java.time.Instant;
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
-import java.io.IOException;
-import java.util.Map;
-import picocli.CommandLine.Parameters;
 import io.leasefs.cli.common.StandardOutput;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import io.leasefs.client.FileStatus;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "stat", description = "Print the type, length and state of a path.")
 public final class StatCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", description = "The file or directory.")
@@ -31,7 +31,8 @@ public final class StatCommand extends ClientCommand {
                 "open", status.isOpen(),
                 "recovering", status.isRecovering(),
                 "id", status.inodeId(),
-                "modification_time", Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
+                "modification_time",
+                        Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
                 "chunk_count", status.chunkCount(),
                 "chunk_size", status.chunkSizeBytes());
         if (isJson) {

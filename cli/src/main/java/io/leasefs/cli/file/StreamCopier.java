@@ -1,16 +1,17 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.cli.common.ByteCounts;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CountDownLatch;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import java.io.InputStream;
-import java.nio.file.Files;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.cli.common.ByteCounts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Option;
+
 /** Copies a stream, and reports the progress of a long copy on stderr. */
 final class StreamCopier {
     private static final int BUFFER_BYTES = 1 << 20;
@@ -18,7 +19,9 @@ final class StreamCopier {
     private static final long TERMINAL_REPORT_MILLIS = 500;
     private static final long LOG_REPORT_MILLIS = 5000;
 
-    @Option(names = {"-q", "--quiet"}, description = "Print no progress.")
+    @Option(
+            names = {"-q", "--quiet"},
+            description = "Print no progress.")
     boolean isQuiet;
 
     private final AtomicLong copiedBytes = new AtomicLong();

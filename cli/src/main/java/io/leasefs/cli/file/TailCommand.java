@@ -1,14 +1,15 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsInputStream;
-import io.leasefs.client.LeaseFsClient;
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.protocol.FilePath;
 import java.io.IOException;
-import picocli.CommandLine.Parameters;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "tail", description = "Follow a live file, or print the end of a file.")
 public final class TailCommand extends ClientCommand {
     private static final long DEFAULT_TAIL_BYTES = 1024;
@@ -16,7 +17,9 @@ public final class TailCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", description = "The file.")
     FilePath path;
 
-    @Option(names = {"-f", "--follow"}, description = "Print each flush until the file is closed.")
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Print each flush until the file is closed.")
     boolean shouldFollow;
 
     @Option(

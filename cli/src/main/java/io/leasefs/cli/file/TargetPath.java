@@ -1,12 +1,12 @@
 package io.leasefs.cli.file;
 
-import picocli.CommandLine.ITypeConverter;
 import io.leasefs.cli.common.CommandLines;
-
-import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.FilePath;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.NotFoundException;
 import java.io.IOException;
+import picocli.CommandLine.ITypeConverter;
+
 /** The destination of {@code put} or {@code mv}. As in a shell, a trailing slash says that it is a directory. */
 record TargetPath(FilePath path, boolean hasTrailingSlash) {
     static final class Converter implements ITypeConverter<TargetPath> {

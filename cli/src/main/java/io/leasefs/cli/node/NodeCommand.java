@@ -30,7 +30,8 @@ public abstract class NodeCommand extends Subcommand {
         exitWithOwnerProcess();
         AutoCloseable node = startNode(configFile);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
-        LOG.info("Started with {} as pid {}", configFile, ProcessHandle.current().pid());
+        LOG.info(
+                "Started with {} as pid {}", configFile, ProcessHandle.current().pid());
         Thread.currentThread().join();
     }
 

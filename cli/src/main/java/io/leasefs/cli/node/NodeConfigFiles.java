@@ -36,7 +36,7 @@ public final class NodeConfigFiles {
             LEASE_TIMEOUT,
             DEAD_SERVER_TIMEOUT,
             PARTITION_HOLD_TIMEOUT,
- IMAGE_THRESHOLD);
+            IMAGE_THRESHOLD);
     private static final List<String> CHUNK_SERVER_KEYS =
             List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES);
 
@@ -49,15 +49,17 @@ public final class NodeConfigFiles {
         if (!memberAddresses.contains(address)) {
             throw file.createError(ADDRESS, "is %s, which is not in %s".formatted(address, METADATA_ADDRESSES));
         }
-        try { return new MetadataNodeConfig(
-                file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
-                address,
-                memberAddresses,
-                file.getValue(DATA_DIRECTORY, text -> resolveDirectory(path, text)),
-                readMetadataSettings(file),
- file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES));
-} catch (IllegalArgumentException error) {
- throw new ConfigException(path + ": " + error.getMessage());}
+        try {
+            return new MetadataNodeConfig(
+                    file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
+                    address,
+                    memberAddresses,
+                    file.getValue(DATA_DIRECTORY, text -> resolveDirectory(path, text)),
+                    readMetadataSettings(file),
+                    file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES));
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
+        }
     }
 
     static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
@@ -83,11 +85,11 @@ public final class NodeConfigFiles {
      */
     public static MetadataSettings readMetadataSettings(PropertiesFile file) throws ConfigException {
         MetadataSettings defaults = MetadataSettings.DEFAULT;
-return new MetadataSettings(
-                    file.getSize(CHUNK_SIZE, defaults.chunkSizeBytes()),
-                    file.getDuration(LEASE_TIMEOUT, defaults.leaseTimeout()),
-                    file.getDuration(DEAD_SERVER_TIMEOUT, defaults.deadServerTimeout()),
-                    file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()));
+        return new MetadataSettings(
+                file.getSize(CHUNK_SIZE, defaults.chunkSizeBytes()),
+                file.getDuration(LEASE_TIMEOUT, defaults.leaseTimeout()),
+                file.getDuration(DEAD_SERVER_TIMEOUT, defaults.deadServerTimeout()),
+                file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()));
     }
 
     /** Quotes or a trailing comment would otherwise become part of a stored identity. */
@@ -101,7 +103,9 @@ return new MetadataSettings(
 
     private static Path resolveDirectory(Path configFile, String text) {
         checkArgument(
-                !text.startsWith("~") && !text.contains(" #") && CharMatcher.anyOf("\"';").matchesNoneOf(text),
+                !text.startsWith("~")
+                        && !text.contains(" #")
+                        && CharMatcher.anyOf("\"';").matchesNoneOf(text),
                 "directory \"%s\" must be a plain path, without ~, quotes, semicolons or a comment",
                 text);
         return configFile.toAbsolutePath().resolveSibling(text).normalize();

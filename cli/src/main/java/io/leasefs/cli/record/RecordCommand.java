@@ -1,23 +1,23 @@
 package io.leasefs.cli.record;
 
-import io.leasefs.protocol.error.LeaseHeldException;
-
-import io.leasefs.protocol.FilePath;
-import io.leasefs.client.LeaseFsClient;
-import java.io.IOException;
-import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.CreateOptions;
-import picocli.CommandLine.Command;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
-import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.cli.common.ClientCommand;
-import picocli.CommandLine.Parameters;
-import java.nio.channels.FileChannel;
-import java.util.Optional;
-import picocli.CommandLine.Option;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.error.LeaseHeldException;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
         name = "record",
         description = {
@@ -36,7 +36,10 @@ public final class RecordCommand extends ClientCommand {
     @Option(names = "--flush-interval", paramLabel = "TIME", description = "Flush at this interval (default: 1s).")
     Optional<Duration> flushInterval = Optional.empty();
 
-    @Option(names = "--flush-bytes", paramLabel = "SIZE", description = "Flush at each exact multiple of SIZE bytes of input, and never by time.")
+    @Option(
+            names = "--flush-bytes",
+            paramLabel = "SIZE",
+            description = "Flush at each exact multiple of SIZE bytes of input, and never by time.")
     Optional<Long> flushBytes = Optional.empty();
 
     @Override
@@ -45,7 +48,8 @@ public final class RecordCommand extends ClientCommand {
             throw createUsageError("--flush-interval and --flush-bytes are mutually exclusive");
         }
         if (flushInterval.filter(Duration::isZero).isPresent() || flushBytes.equals(Optional.of(0L))) {
-            throw createUsageError((flushBytes.isPresent() ? "--flush-bytes" : "--flush-interval") + " must be positive");
+            throw createUsageError(
+                    (flushBytes.isPresent() ? "--flush-bytes" : "--flush-interval") + " must be positive");
         }
     }
 

@@ -1,20 +1,21 @@
 package io.leasefs.cli.record;
 
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.cli.common.ErrorMessages;
-import java.nio.channels.ReadableByteChannel;
-import java.util.concurrent.CompletionException;
-import java.nio.channels.ClosedChannelException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.leasefs.cli.common.StandardOutput;
-import java.util.concurrent.ScheduledExecutorService;
+import io.leasefs.client.LeaseFsOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Copies one input to one file. The calling thread reads and writes, a timer thread starts flushes, and a printer
  * thread waits for them, so that neither an idle input nor a slow flush delays the others.

@@ -119,14 +119,16 @@ class ClusterCommandTest {
             }
         }
         assertThat(getNodeValues("running")).containsOnly("true");
-        waitUntil("the wiped server is refilled", () -> commands.runCommand("fsck").exitCode() == 0);
+        waitUntil(
+                "the wiped server is refilled",
+                () -> commands.runCommand("fsck").exitCode() == 0);
         assertThat(commands.runCommand("cat", "/file").stdout().toByteArray()).isEqualTo(CONTENT);
     }
 
     @Test
     void namesBusyPortAndSavesNothing() throws Exception {
         int busyPort = ports.getBasePort() + 4;
-        try (var _ = new ServerSocket(busyPort, 1, InetAddress.getByName(PortRange.LOOPBACK_HOST))) {
+        try (var _ = new ServerSocket(busyPort, 1, InetAddress.ofLiteral(PortRange.LOOPBACK_HOST))) {
             startCluster().assertFailure("chunk-2", ":" + busyPort, "--base-port");
         }
         commands.runCommand("cluster", "status").assertFailure("contains no cluster");

@@ -25,7 +25,9 @@ final class CommandRunner implements AutoCloseable {
         ProcessBuilder builder = Launcher.createProcessBuilder(arguments);
         builder.environment().putAll(environment);
         builder.environment()
-                .put(NodeCommand.OWNER_PID_VARIABLE, Long.toString(ProcessHandle.current().pid()));
+                .put(
+                        NodeCommand.OWNER_PID_VARIABLE,
+                        Long.toString(ProcessHandle.current().pid()));
         return builder;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.cluster.ProcessSignals;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,6 +36,13 @@ final class RunningCommand {
 
     void sendSignal(String signalName) throws IOException {
         ProcessSignals.sendSignal(process.pid(), signalName);
+    }
+
+    /** Returns the bytes that are still in the stdin pipe. */
+    int countUnreadInputBytes() throws IOException {
+        try (var pipe = new FileInputStream("/proc/" + process.pid() + "/fd/0")) {
+            return pipe.available();
+        }
     }
 
     int getOutputSize() {

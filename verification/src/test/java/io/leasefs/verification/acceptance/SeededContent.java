@@ -19,8 +19,12 @@ record SeededContent(long seed) {
         int skipCount = (int) (offset % BLOCK_BYTES);
         var blocks = ByteBuffer.allocate(Math.ceilDiv(skipCount + length, BLOCK_BYTES) * BLOCK_BYTES);
         for (long blockIndex = offset / BLOCK_BYTES; blocks.hasRemaining(); blockIndex++) {
-            var random = new SplittableRandom(
-                    BLOCK_HASH.newHasher().putLong(seed).putLong(blockIndex).hash().asLong());
+            var random = new SplittableRandom(BLOCK_HASH
+                    .newHasher()
+                    .putLong(seed)
+                    .putLong(blockIndex)
+                    .hash()
+                    .asLong());
             for (int index = 0; index < BLOCK_BYTES; index += Long.BYTES) {
                 blocks.putLong(random.nextLong());
             }

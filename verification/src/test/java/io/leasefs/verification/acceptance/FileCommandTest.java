@@ -1,0 +1,236 @@
+package io.leasefs.verification.acceptance;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.client.FileStatus;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileCommandTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+    private static final int LENGTH = 3_000_001;
+    private static final byte[] BYTES = CONTENT.generateBytes(0, LENGTH);
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    private static CommandRunner commands;
+
+    @TempDir
+    Path localDirectory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT
+                .withMetadataServerCount(1)
+                .withChunkServerCount(3)
+                .withChunkSizeBytes(1 << 20));
+        commands = cluster.commands();
+        cluster.writeFile("/sample", CONTENT, LENGTH);
+    }
+
+    @Test
+    void putCopiesFilesAndReplacesOnlyOnRequest() throws Exception {
+        String localFile = Files.write(localDirectory.resolve("clip.ts"), BYTES).toString();
+        commands.runCommand("put", localFile, "/put/").assertSuccess();
+        assertThat(cluster.verifyFile("/put/clip.ts", CONTENT)).isEqualTo(LENGTH);
+
+        commands.runCommand("put", localFile, "/put").assertFailure("/put/clip.ts", "--overwrite");
+        commands.runCommand("put", "-f", "-", "/put/clip.ts").assertSuccess();
+        assertThat(cluster.client().getStatus("/put/clip.ts").length()).isZero();
+
+        commands.runCommand("put", localFile + ".missing", "/put/new").assertFailure("clip.ts.missing", "No such file");
+        commands.runCommand("put", localDirectory.toString(), "/put/new").assertFailure("Is a directory");
+    }
+
+    @Test
+    void putIsInvisibleUntilItEndsAndReportsProgress() throws Exception {
+        cluster.client().createDirectory("/atomic", false);
+        RunningCommand finishedPut = commands.startCommand("put", "-", "/atomic/finished");
+        RunningCommand terminatedPut = commands.startCommand("put", "-", "/atomic/terminated");
+        finishedPut.writeInput(BYTES);
+        terminatedPut.writeInput(BYTES);
+        waitUntil("progress is reported", () -> finishedPut.getErrorText().contains("Copied 2.9MiB"));
+        assertThat(cluster.client().listDirectory("/atomic")).isEmpty();
+
+        terminatedPut.sendSignal("TERM");
+        assertThat(terminatedPut.waitForExit().exitCode()).isNotZero();
+        finishedPut.closeInput();
+        assertThat(finishedPut.waitForExit().assertSuccess().getText()).isEmpty();
+        assertThat(listNames("/atomic")).containsExactly("finished");
+        assertThat(cluster.verifyFile("/atomic/finished", CONTENT)).isEqualTo(LENGTH);
+    }
+
+    @Test
+    void getCopiesToFileDirectoryAndStdout() throws Exception {
+        Path existingFile = Files.writeString(localDirectory.resolve("existing"), "old");
+        commands.runCommand("get", "/missing", existingFile.toString()).assertFailure("/missing");
+        assertThat(existingFile).hasContent("old");
+
+        commands.runCommand("get", "/sample", existingFile.toString()).assertSuccess();
+        commands.runCommand("get", "/sample", localDirectory.toString()).assertSuccess();
+        assertThat(localDirectory.toFile().list()).containsExactlyInAnyOrder("existing", "sample");
+        assertThat(Files.readAllBytes(existingFile)).isEqualTo(BYTES);
+        assertThat(Files.readAllBytes(localDirectory.resolve("sample"))).isEqualTo(BYTES);
+        assertThat(commands.runCommand("get", "/sample", "-").stdout().toByteArray())
+                .isEqualTo(BYTES);
+
+        commands.runCommand("get", "/sample", localDirectory + "/absent/file").assertFailure("absent", "No such file");
+    }
+
+    @Test
+    void catPrintsEveryReadablePathAndReportsTheOthers() throws Exception {
+        CommandResult result = commands.runCommand("cat", "/missing", "/sample", "/");
+        result.assertFailure("/missing", "directory");
+        assertThat(result.stdout().toByteArray()).isEqualTo(BYTES);
+    }
+
+    @Test
+    void closedStdoutPipeIsSilentAndFullStdoutFails() throws Exception {
+        Process process = commands.startProcess(commands.createProcessBuilder("cat", "/sample"));
+        assertThat(process.getInputStream().readNBytes(10)).isEqualTo(CONTENT.generateBytes(0, 10));
+        process.getInputStream().close();
+        assertThat(process.getErrorStream().readAllBytes()).isEmpty();
+        assertThat(process.waitFor()).isZero();
+
+        commands.runCommand(commands.createProcessBuilder("cat", "/sample").redirectOutput(new File("/dev/full")))
+                .assertFailure("stdout", "No space left");
+    }
+
+    @Test
+    void tailFollowsFlushesUntilFileCloses() throws Exception {
+        RunningCommand follower;
+        try (OutputStream output = cluster.client().createFile("/followed")) {
+            output.write(BYTES, 0, 1000);
+            output.flush();
+            follower = commands.startCommand("tail", "-f", "/followed");
+            waitUntil("the first flush is printed", () -> follower.getOutputSize() == 1000);
+            output.write(BYTES, 1000, 2_000_000);
+            output.flush();
+            output.write(BYTES, 2_001_000, LENGTH - 2_001_000);
+            waitUntil("the second flush is printed", () -> follower.getOutputSize() == 2_001_000);
+
+            JsonNode status = commands.runCommand("stat", "/followed", "--json").parseJson();
+            assertThat(status.get("path").asText()).isEqualTo("/followed");
+            assertThat(status.get("type").asText()).isEqualTo("file");
+            assertThat(status.get("length").longValue()).isEqualTo(2_001_000);
+            assertThat(status.get("open").booleanValue()).isTrue();
+        }
+        assertThat(follower.waitForExit().assertSuccess().stdout().toByteArray())
+                .isEqualTo(BYTES);
+        assertThat(commands.runCommand("tail", "/followed").stdout().toByteArray())
+                .isEqualTo(CONTENT.generateBytes(LENGTH - 1024, 1024));
+    }
+
+    @Test
+    void listsAndMeasuresTree() throws Exception {
+        cluster.writeFile("/tree/b", CONTENT, 100);
+        cluster.writeFile("/tree/a/c", CONTENT, 2048);
+
+        assertThat(runForLines("ls", "/tree")).containsExactly("a", "b");
+        assertThat(runForLines("ls", "-R", "/tree")).containsExactly("/tree/a", "/tree/a/c", "/tree/b");
+        assertThat(runForLines("ls", "-lh", "/tree/a/c"))
+                .singleElement()
+                .asString()
+                .matches("closed +2.0KiB 20\\S+Z /tree/a/c");
+        assertThat(runForLines("du", "/tree")).containsExactly("2048\t/tree/a", "2148\t/tree");
+        assertThat(runForLines("du", "-sh", "/tree", "/tree/b")).containsExactly("2.1KiB\t/tree", "100B\t/tree/b");
+        assertThat(runForLines("stat", "/tree")).anyMatch(line -> line.matches("type +directory"));
+        assertThat(runForLines("fsck", "/tree")).containsExactly("2 files, 2 chunks, 0 under-replicated, 0 missing");
+        assertThat(runForLines("df")).hasSize(5).last().asString().matches("total +[1-9]\\d+ +\\d+ +[1-9]\\d+");
+    }
+
+    @Test
+    void listsDirectoryOfSeveralPages() throws Exception {
+        List<String> names =
+                IntStream.range(10_000, 15_000).mapToObj(Integer::toString).toList();
+        names.stream()
+                .map(name -> cluster.client().getAsyncClient().createDirectory("/wide/" + name, true))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(cluster.client().listDirectoryPage("/wide", "", 0, false).hasMore())
+                .isTrue();
+
+        assertThat(runForLines("ls", "/wide")).isEqualTo(names);
+    }
+
+    @Test
+    void makesMovesAndRemovesAsInShell() throws Exception {
+        commands.runCommand("mkdir", "/shell/a").assertFailure("/shell");
+        commands.runCommand("mkdir", "-p", "/shell/a", "/shell").assertSuccess();
+        commands.runCommand("mkdir", "/shell/a", "/shell/b").assertFailure("/shell/a");
+        cluster.writeFile("/shell/one", CONTENT, 1);
+        cluster.writeFile("/shell/two", CONTENT, 2);
+
+        commands.runCommand("mv", "-n", "/shell/one", "/shell/two").assertFailure("/shell/two");
+        commands.runCommand("mv", "/shell/one", "/shell/absent/").assertFailure("/shell/absent");
+        commands.runCommand("mv", "/shell/one", "/shell/two").assertSuccess();
+        commands.runCommand("mv", "/shell/two", "/shell/a").assertSuccess();
+        assertThat(cluster.verifyFile("/shell/a/two", CONTENT)).isEqualTo(1);
+
+        commands.runCommand("rm", "/shell/b", "/shell/absent", "/shell/a/two")
+                .assertFailure("/shell/b is a directory", "/shell/absent");
+        assertThat(listNames("/shell/a")).isEmpty();
+        commands.runCommand("rm", "-rf", "/shell/absent", "/shell/a").assertSuccess();
+        assertThat(listNames("/shell")).containsExactly("b");
+        commands.runCommand("rm", "-r", "/").assertFailure("root");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ls", "du", "stat", "tail", "fsck", "recover-lease"})
+    void namesMissingPath(String command) throws Exception {
+        commands.runCommand(command, "/missing").assertFailure("/missing");
+    }
+
+    @Test
+    void handlesUtf8PathsInCLocale() throws Exception {
+        // The shell produces the bytes, because this JVM encodes arguments in its own locale.
+        ProcessBuilder builder = commands.createProcessBuilder().directory(localDirectory.toFile());
+        String script = """
+                set -e; name=$(printf 'cam\\303\\251ra \\360\\237\\216\\245'); echo text > "$name"
+                "$0" put "$name" /utf8/; rm "$name"; "$0" get "/utf8/$name" .; cat "$name"; rm "$name"; "$0" ls /utf8
+                """;
+        builder.command().addAll(0, List.of("sh", "-c", script));
+
+        assertThat(commands.runCommand(builder).assertSuccess().getLines()).containsExactly("text", "caméra 🎥");
+        assertThat(listNames("/utf8")).containsExactly("caméra 🎥");
+    }
+
+    @Test
+    void acceptsConfigOptionBeforeOrAfterSubcommand() throws Exception {
+        String configFile = cluster.nodes().getClientConfigFile().toString();
+        try (var otherCommands = new CommandRunner(localDirectory, localDirectory.resolve("absent.properties"))) {
+            otherCommands.runCommand("stat", "/").assertFailure("absent.properties");
+            otherCommands.runCommand("--config", configFile, "stat", "/").assertSuccess();
+            otherCommands.runCommand("stat", "/", "--config", configFile).assertSuccess();
+            otherCommands
+                    .runCommand("admin", "--config=" + configFile, "status")
+                    .assertSuccess();
+        }
+    }
+
+    private static List<String> runForLines(String... arguments) throws Exception {
+        return commands.runCommand(arguments).assertSuccess().getLines();
+    }
+
+    private static List<String> listNames(String path) throws IOException {
+        return cluster.client().listDirectory(path).stream()
+                .map(FileStatus::getName)
+                .toList();
+    }
+}

@@ -1,0 +1,76 @@
+package io.leasefs.verification.acceptance;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeCommandTest {
+    @TempDir
+    Path directory;
+
+    /** Only its configuration files are used. */
+    @AutoClose
+    private LocalCluster cluster;
+
+    @AutoClose
+    private CommandRunner commands;
+
+    @BeforeEach
+    void createConfigFiles() throws IOException {
+        cluster = LocalCluster.createTemporary(directory, ClusterSettings.DEFAULT.withMetadataServerCount(1));
+        commands = new CommandRunner(directory, cluster.getClientConfigFile());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata-1", "chunk-1"})
+    void formatsOnlyOnRequestAndRefusesOtherClustersDirectory(String name) throws Exception {
+        LocalNode node = cluster.getNode(name);
+        String command = node.getRole() + "-server";
+        String configOption = "--config=" + node.getConfigFile();
+        commands.runCommand(command, configOption)
+                .assertFailure(node.getDataDirectory().toString(), "format");
+
+        RunningCommand server = commands.startCommand(command, configOption, "--format");
+        waitUntil(name + " has started", () -> server.getErrorText().contains("Started with"));
+        commands.runCommand(command, configOption).assertFailure();
+        server.sendSignal("TERM");
+        assertThat(server.waitForExit().assertSuccess().getText()).isEmpty();
+
+        Files.writeString(
+                node.getConfigFile(),
+                Files.readString(node.getConfigFile()).replace("cluster.id=", "cluster.id=other-"));
+        commands.runCommand(command, configOption, "--format").assertFailure("other-");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "metadata-1, chunk.size=64MiB, chunk.size=64MB, '\"chunk.size\" is invalid'",
+        "metadata-1, lease.timeout=30s, lease.timeout=1ms, lease timeout must be between",
+        "metadata-1, address=127.0.0.1, address=localhost, not in metadata.addresses",
+        "chunk-1, name=chunk-1, '', '\"name\" is missing'",
+        "chunk-1, name=chunk-1, name=chunk-1 # first, '\"name\" is invalid'",
+        "chunk-1, data.directories=.., data.directories=~, '\"data.directories\" is invalid'"
+    })
+    void namesInvalidSetting(String name, String validText, String invalidText, String expectedMessage)
+            throws Exception {
+        LocalNode node = cluster.getNode(name);
+        Files.writeString(
+                node.getConfigFile(), Files.readString(node.getConfigFile()).replace(validText, invalidText));
+
+        commands.runCommand(node.getRole() + "-server", "--format", "--config=" + node.getConfigFile())
+                .assertFailure(name + ".properties", expectedMessage);
+        assertThat(node.getDataDirectory()).doesNotExist();
+    }
+}

@@ -1,0 +1,121 @@
+package io.leasefs.verification.acceptance;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class RecordCommandTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    private static CommandRunner commands;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT
+                .withMetadataServerCount(1)
+                .withChunkServerCount(3)
+                .withChunkSizeBytes(1 << 20));
+        commands = cluster.commands();
+    }
+
+    @Test
+    void flushesAtExactMultiplesAndAppends() throws Exception {
+        assertThat(commands.runWithInput(
+                                CONTENT.generateBytes(0, 5_000_000), "record", "/sized/file", "--flush-bytes", "1.5MiB")
+                        .assertSuccess()
+                        .getLines())
+                .containsExactly("1572864", "3145728", "4718592", "5000000");
+        assertThat(commands.runWithInput(
+                                CONTENT.generateBytes(5_000_000, 20),
+                                "record",
+                                "/sized/file",
+                                "--append",
+                                "--flush-bytes=10")
+                        .assertSuccess()
+                        .getLines())
+                .containsExactly("5000010", "5000020");
+        assertThat(cluster.verifyFile("/sized/file", CONTENT)).isEqualTo(5_000_020);
+    }
+
+    @Test
+    void recordsEmptyInput() throws Exception {
+        assertThat(commands.runCommand("record", "/empty").assertSuccess().getLines())
+                .containsExactly("0");
+        assertThat(cluster.client().getStatus("/empty").isOpen()).isFalse();
+    }
+
+    @Test
+    void flushesByTimeWhileStdinIsIdle() throws Exception {
+        RunningCommand recorder = commands.startCommand("record", "/timed", "--flush-interval", "100ms");
+        for (int offset = 0; offset < 30; offset += 10) {
+            recorder.writeInput(CONTENT.generateBytes(offset, 10));
+            recorder.waitForAcknowledgement(offset + 10);
+            assertThat(cluster.verifyFile("/timed", CONTENT)).isEqualTo(offset + 10);
+        }
+        recorder.closeInput();
+        assertThat(recorder.waitForExit().assertSuccess().getLines()).containsExactly("10", "20", "30");
+    }
+
+    @Test
+    void keepsReadingWhileFlushIsInFlight() throws Exception {
+        RunningCommand recorder = commands.startCommand("record", "/stalled", "--flush-bytes", "100000");
+        recorder.writeInput(CONTENT.generateBytes(0, 100_000));
+        recorder.waitForAcknowledgement(100_000);
+
+        // No flush completes with two servers, and a pipe holds only 64 KiB.
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        server.pause();
+        try {
+            recorder.writeInput(CONTENT.generateBytes(100_000, 2_000_000));
+            assertThat(recorder.getAcknowledgedLengths()).containsExactly(100_000L);
+        } finally {
+            server.resume();
+        }
+        recorder.closeInput();
+        assertThat(recorder.waitForExit().assertSuccess().getLines()).hasSize(21);
+        assertThat(cluster.verifyFile("/stalled", CONTENT)).isEqualTo(2_100_000);
+    }
+
+    @Test
+    void sigtermClosesFileWithEverythingThatWasRead() throws Exception {
+        RunningCommand recorder = commands.startCommand("record", "/terminated", "--flush-interval", "1h");
+        recorder.writeInput(CONTENT.generateBytes(0, 1_234_567));
+        waitUntil("stdin is read", () -> recorder.countUnreadInputBytes() == 0);
+
+        recorder.sendSignal("TERM");
+        assertThat(recorder.waitForExit().assertSuccess().getLines()).containsExactly("1234567");
+        assertThat(cluster.client().getStatus("/terminated").isOpen()).isFalse();
+        assertThat(cluster.verifyFile("/terminated", CONTENT)).isEqualTo(1_234_567);
+    }
+
+    @Test
+    void keepsRecordingAfterStdoutCloses() throws Exception {
+        Process process =
+                commands.startProcess(commands.createProcessBuilder("record", "/unwatched", "--flush-bytes=1000"));
+        process.getInputStream().close();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write(CONTENT.generateBytes(0, 300_000));
+        }
+        assertThat(process.waitFor()).isZero();
+        assertThat(cluster.verifyFile("/unwatched", CONTENT)).isEqualTo(300_000);
+    }
+
+    @Test
+    void refusesExistingMissingAndOpenFiles() throws Exception {
+        try (OutputStream _ = cluster.client().createFile("/held")) {
+            commands.runCommand("record", "/held").assertFailure("/held", "--append");
+            commands.runCommand("record", "--append", "/held").assertFailure("/held", "recover-lease");
+        }
+        commands.runCommand("record", "--append", "/missing").assertFailure("/missing");
+    }
+}
