@@ -8,10 +8,11 @@ import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.report.CommandProcessor;
 import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.StoredReplica;
-import io.leasefs.chunkserver.store.file.FileReplicaStore;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
+import io.leasefs.chunkserver.volume.ReplicaStores;
 import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.Protocols;
@@ -63,7 +64,7 @@ public final class ChunkServer {
         this.volumes = new VolumeSet(
                 loop,
                 disks,
-                disk -> new FileReplicaStore(loop, allocator, disk, MAX_OPEN_REPLICA_FILES / disks.size()));
+                new ReplicaStores(loop, allocator, MAX_OPEN_REPLICA_FILES / disks.size(), settings.maxSegmentBytes()));
     }
 
     /**
@@ -72,8 +73,9 @@ public final class ChunkServer {
      *
      * @throws IOException if a disk belongs to another cluster or server, or no disk is usable
      */
-    public static void formatStorage(String clusterId, List<Disk> disks, RandomGenerator random) throws IOException {
-        StorageFormatter.formatDisks(clusterId, disks, random);
+    public static void formatStorage(String clusterId, List<Disk> disks, StoreType storeType, RandomGenerator random)
+            throws IOException {
+        StorageFormatter.formatDisks(clusterId, disks, storeType, random);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.chunkserver.store.StoreType;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param address the {@code host:port} on which the server listens and at which its peers reach it
  * @param failureDomain servers that can fail together, such as those of one rack, share this value
  * @param dataDirectories one per disk; only {@link ChunkServerNode} uses them
+ * @param storeType the layout of a disk that is formatted now; a formatted disk keeps its own
  */
 public record ChunkServerConfig(
         String clusterId,
@@ -17,7 +19,8 @@ public record ChunkServerConfig(
         String address,
         String failureDomain,
         List<String> metadataAddresses,
-        List<Path> dataDirectories) {
+        List<Path> dataDirectories,
+        StoreType storeType) {
 
     public ChunkServerConfig {
         metadataAddresses = List.copyOf(metadataAddresses);

@@ -9,14 +9,20 @@ import java.time.Duration;
  * @param scrubBytesPerSecond the highest rate at which the scrubber reads
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
+ * @param maxSegmentBytes the size at which a shared log starts its next file
  */
 public record ChunkServerSettings(
-        Duration scrubPeriod, long scrubBytesPerSecond, long copyBytesPerSecond, long writeBufferBytes) {
+        Duration scrubPeriod,
+        long scrubBytesPerSecond,
+        long copyBytesPerSecond,
+        long writeBufferBytes,
+        long maxSegmentBytes) {
 
     public static final ChunkServerSettings DEFAULT =
-            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20);
+            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 256 << 20);
 
     public ChunkServerSettings withScrubPeriod(Duration period) {
-        return new ChunkServerSettings(period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes);
+        return new ChunkServerSettings(
+                period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes);
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.leasefs.chunkserver.store.StoreType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +79,7 @@ final class ChunkServerNodeTest {
     private ChunkServerConfig createConfig(String clusterId, String... directoryNames) {
         List<Path> directories =
                 Stream.of(directoryNames).map(rootDirectory::resolve).toList();
-        return new ChunkServerConfig(clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories);
+        return new ChunkServerConfig(
+                clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, StoreType.LOG);
     }
 }

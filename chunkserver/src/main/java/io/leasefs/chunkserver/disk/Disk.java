@@ -13,11 +13,22 @@ import java.util.List;
  * fails for lack of space throws {@link DiskFullException}, and one on a missing path {@link NoSuchFileException}.
  */
 public interface Disk {
+    /** The unit in which a device writes, and may tear a write. */
+    int BLOCK_BYTES = 4096;
+
     /** Returns the name that logs and status output use for this disk. */
     String getName();
 
     /** Creates an empty file, or truncates an existing one, and opens it for reading and writing. */
     DiskFile createFile(String path) throws IOException;
+
+    /**
+     * Does what {@link #createFile} does, for writes that bypass the page cache where the disk supports that. The
+     * handle cannot read, and the position and the total length of each write are multiples of {@link #BLOCK_BYTES}.
+     */
+    default DiskFile createUncachedFile(String path) throws IOException {
+        return createFile(path);
+    }
 
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -35,6 +36,23 @@ public final class LocalDisk implements Disk {
         } catch (IOException e) {
             throw translateException(e);
         }
+    }
+
+    /** Some file systems refuse direct I/O, and some need a larger alignment. Their writes use the page cache. */
+    @Override
+    public DiskFile createUncachedFile(String path) throws IOException {
+        DiskFile cachedFile = createFile(path);
+        FileChannel directChannel;
+        try {
+            if (Files.getFileStore(rootDirectory).getBlockSize() > BLOCK_BYTES) {
+                return cachedFile;
+            }
+            directChannel = FileChannel.open(rootDirectory.resolve(path), WRITE, getDirectOption());
+        } catch (IOException | UnsupportedOperationException _) {
+            return cachedFile;
+        }
+        cachedFile.close();
+        return new UncachedFile(new LocalFile(directChannel));
     }
 
     @Override
@@ -94,6 +112,17 @@ public final class LocalDisk implements Disk {
     @Override
     public long getAvailableBytes() {
         return rootDirectory.toFile().getUsableSpace();
+    }
+
+    /** The option is in jdk.unsupported, and naming it in source code causes a warning that cannot be suppressed. */
+    private static OpenOption getDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK has no ExtendedOpenOption.DIRECT", e);
+        }
     }
 
     /** The JDK exposes ENOSPC and EDQUOT only through the text of strerror. */

@@ -336,7 +336,7 @@ public final class ReplicaManager {
         }
         Failure failure = createVolumeFailure(volume);
         for (StoredReplica replica : table.listReplicas()) {
-            if (replica.getStore().equals(volume.getStore())) {
+            if (volume.holdsReplica(replica)) {
                 terminateStream(replica.getChunkId(), failure);
                 table.removeReplica(replica.getChunkId());
             }

@@ -1,7 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.store.file.FileReplicaStore;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import java.io.IOException;
@@ -23,7 +23,8 @@ public final class StorageFormatter {
      * Formats the blank disks. They take the state of the formatted ones, or a new storage id if every disk is blank. A
      * disk that fails is skipped if another one has the server's state. Blocks.
      */
-    public static void formatDisks(String clusterId, List<Disk> disks, RandomGenerator random) throws IOException {
+    public static void formatDisks(String clusterId, List<Disk> disks, StoreType storeType, RandomGenerator random)
+            throws IOException {
         ServerState state = null;
         IOException readFailure = null;
         List<Disk> blankDisks = new ArrayList<>();
@@ -46,7 +47,7 @@ public final class StorageFormatter {
         for (Disk disk : blankDisks) {
             ServerState newState = state != null ? state : createState(clusterId, random);
             try {
-                FileReplicaStore.formatStore(disk);
+                ReplicaStores.formatStore(disk, storeType, random);
                 StateFile.createFile(disk, newState);
                 state = newState;
             } catch (IOException e) {

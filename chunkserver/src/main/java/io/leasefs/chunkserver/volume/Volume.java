@@ -5,10 +5,14 @@ import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,8 +36,8 @@ public final class Volume {
 
     private final EventLoop loop;
     private final AttachedDisk attachedDisk;
-    private final ReplicaStore store;
     private final Consumer<Volume> changeListener;
+    private volatile @Nullable ReplicaStore store;
     private @Nullable ServerState requestedState;
     private @Nullable ServerState durableState;
     private Space space = new Space(0, 0);
@@ -44,10 +48,9 @@ public final class Volume {
     private boolean isFailed;
 
     /** @param changeListener runs when the durable state changes and when the disk fails */
-    Volume(EventLoop loop, AttachedDisk attachedDisk, ReplicaStore store, Consumer<Volume> changeListener) {
+    Volume(EventLoop loop, AttachedDisk attachedDisk, Consumer<Volume> changeListener) {
         this.loop = loop;
         this.attachedDisk = attachedDisk;
-        this.store = store;
         this.changeListener = changeListener;
     }
 
@@ -56,9 +59,21 @@ public final class Volume {
         return attachedDisk;
     }
 
-    /** Any thread may call it. */
+    /** Valid once the volume is loaded. Any thread may call it. */
     public ReplicaStore getStore() {
-        return store;
+        return Objects.requireNonNull(store, "the volume is not loaded");
+    }
+
+    /** Any thread may call it. */
+    public boolean holdsReplica(StoredReplica replica) {
+        return replica.getStore().equals(store);
+    }
+
+    CompletableFuture<List<StoredReplica>> loadReplicas(ReplicaStores stores) {
+        return stores.openStore(attachedDisk).thenCompose(openedStore -> {
+            store = openedStore;
+            return openedStore.loadReplicas();
+        });
     }
 
     public String getName() {

@@ -2,7 +2,6 @@ package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A server's disks, and the state that each of them stores. Confined to the server's loop. */
@@ -29,6 +27,7 @@ public final class VolumeSet {
     private static final int CHECKS_PER_POSITION_WRITE = 20;
 
     private final EventLoop loop;
+    private final ReplicaStores stores;
     private final List<Volume> volumes;
     private final List<Consumer<Volume>> changeListeners = new ArrayList<>();
     private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
@@ -36,10 +35,11 @@ public final class VolumeSet {
     private long checkCount;
     private int lastVolumeIndex;
 
-    public VolumeSet(EventLoop loop, List<AttachedDisk> disks, Function<AttachedDisk, ReplicaStore> storeFactory) {
+    public VolumeSet(EventLoop loop, List<AttachedDisk> disks, ReplicaStores stores) {
+        this.stores = stores;
         this.loop = loop;
         this.volumes = disks.stream()
-                .map(disk -> new Volume(loop, disk, storeFactory.apply(disk), this::handleChange))
+                .map(disk -> new Volume(loop, disk, this::handleChange))
                 .toList();
     }
 
@@ -112,7 +112,7 @@ public final class VolumeSet {
     /** Returns the volume that holds {@code replica}. Any thread may call it. */
     public Volume getVolume(StoredReplica replica) {
         for (Volume volume : volumes) {
-            if (volume.getStore().equals(replica.getStore())) {
+            if (volume.holdsReplica(replica)) {
                 return volume;
             }
         }
@@ -159,8 +159,7 @@ public final class VolumeSet {
         List<StoredReplica> replicas = new ArrayList<>();
         CompletableFuture<?>[] loads = volumes.stream()
                 .filter(volume -> !volume.isFailed())
-                .map(volume -> volume.getStore()
-                        .loadReplicas()
+                .map(volume -> volume.loadReplicas(stores)
                         .thenAccept(replicas::addAll)
                         .exceptionally(error -> {
                             volume.markFailed(DiskTasks.unwrapIoException(error));

@@ -7,6 +7,7 @@ import static io.leasefs.cli.node.NodeConfigFiles.DATA_DIRECTORY;
 import static io.leasefs.cli.node.NodeConfigFiles.FAILURE_DOMAIN;
 import static io.leasefs.cli.node.NodeConfigFiles.METADATA_ADDRESSES;
 import static io.leasefs.cli.node.NodeConfigFiles.NAME;
+import static io.leasefs.cli.node.NodeConfigFiles.STORE;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -114,6 +115,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
             properties.putAll(settings.toPolicyProperties());
         } else {
             properties.put(NAME, node.getName());
+            properties.put(STORE, settings.storeType().toString());
             properties.put(FAILURE_DOMAIN, node.getName());
             properties.put(
                     DATA_DIRECTORIES,

@@ -3,6 +3,7 @@ package io.leasefs.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.protocol.Protocols;
@@ -19,7 +20,12 @@ import java.time.Duration;
  * @param basePort the first of one consecutive port per node, or 0 for any free range
  */
 public record ClusterSettings(
-        int metadataServerCount, int chunkServerCount, int diskCount, int basePort, MetadataSettings policy) {
+        int metadataServerCount,
+        int chunkServerCount,
+        int diskCount,
+        int basePort,
+        MetadataSettings policy,
+        StoreType storeType) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
@@ -29,8 +35,9 @@ public record ClusterSettings(
     private static final int MAX_CHUNK_SERVER_COUNT = 1000;
     private static final int MAX_DISK_COUNT = 64;
 
-    public static final ClusterSettings DEFAULT =
-            new ClusterSettings(3, 6, 1, 0, MetadataSettings.DEFAULT).withDeadServerTimeout(Duration.ofSeconds(30));
+    public static final ClusterSettings DEFAULT = new ClusterSettings(
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT)
+            .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
         checkArgument(
@@ -47,19 +54,19 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withMetadataServerCount(int count) {
-        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy);
+        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy, storeType);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
-        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy);
+        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy, storeType);
     }
 
     public ClusterSettings withDiskCount(int count) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, count, basePort, policy);
+        return new ClusterSettings(metadataServerCount, chunkServerCount, count, basePort, policy, storeType);
     }
 
     public ClusterSettings withBasePort(int port) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, port, policy);
+        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, port, policy, storeType);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -83,7 +90,11 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withPolicy(MetadataSettings newPolicy) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy);
+        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType);
+    }
+
+    public ClusterSettings withStoreType(StoreType type) {
+        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, policy, type);
     }
 
     static ClusterSettings readFrom(Path path, PropertiesFile file) throws ConfigException {
@@ -93,7 +104,8 @@ public record ClusterSettings(
                     file.getValue(CHUNK_SERVERS, Integer::parseInt),
                     file.getValue(DISKS, Integer::parseInt),
                     file.getValue(BASE_PORT, Integer::parseInt),
-                    NodeConfigFiles.readMetadataSettings(file));
+                    NodeConfigFiles.readMetadataSettings(file),
+                    file.getValue(NodeConfigFiles.STORE, StoreType::parseName));
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
@@ -106,6 +118,7 @@ public record ClusterSettings(
                 .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
+                .put(NodeConfigFiles.STORE, storeType.toString())
                 .putAll(toPolicyProperties())
                 .buildOrThrow();
     }

@@ -1,5 +1,6 @@
 package io.leasefs.cli.cluster;
 
+import io.leasefs.chunkserver.store.StoreType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
 
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
+
+    @Option(names = "--store", paramLabel = "TYPE", description = "The chunk store, log or file (default: file).")
+    Optional<String> storeName = Optional.empty();
 
     @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The most bytes in a chunk (default: 64MiB).")
     Optional<Long> chunkSizeBytes = Optional.empty();
@@ -90,7 +94,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     chunkServerCount.orElse(defaults.chunkServerCount()),
                     diskCount.orElse(defaults.diskCount()),
                     basePort.filter(port -> port != 0).orElse(defaults.basePort()),
-                    defaults.policy());
+                    defaults.policy(),
+                    storeName.map(StoreType::parseName).orElse(defaults.storeType()));
             settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
             settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);
             settings = deadServerTimeout.map(settings::withDeadServerTimeout).orElse(settings);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.protocol.config.ConfigException;
@@ -21,6 +22,7 @@ public final class NodeConfigFiles {
     public static final String FAILURE_DOMAIN = "failure.domain";
     public static final String DATA_DIRECTORY = "data.directory";
     public static final String DATA_DIRECTORIES = "data.directories";
+    public static final String STORE = "store";
     public static final String CHUNK_SIZE = "chunk.size";
     public static final String LEASE_TIMEOUT = "lease.timeout";
     public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
@@ -38,7 +40,7 @@ public final class NodeConfigFiles {
             PARTITION_HOLD_TIMEOUT,
             IMAGE_THRESHOLD);
     private static final List<String> CHUNK_SERVER_KEYS =
-            List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES);
+            List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES, STORE);
 
     private NodeConfigFiles() {}
 
@@ -75,7 +77,8 @@ public final class NodeConfigFiles {
                 file.getAddress(ADDRESS),
                 file.getValue(FAILURE_DOMAIN, NodeConfigFiles::validateIdentifier, name),
                 file.getAddresses(METADATA_ADDRESSES),
-                dataDirectories);
+                dataDirectories,
+                file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.leasefs.verification.simulation;
 
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataSettings;
 import java.time.Duration;
 
@@ -16,7 +17,8 @@ public record ClusterOptions(
         int diskCount,
         int failureDomainCount,
         MetadataSettings metadataSettings,
-        ChunkServerSettings chunkServerSettings) {
+        ChunkServerSettings chunkServerSettings,
+        StoreType storeType) {
 
     /** Three metadata servers, six chunk servers, 64 KiB chunks, 10 s leases, and servers dead after 30 s. */
     public static final ClusterOptions DEFAULT = new ClusterOptions(
@@ -25,7 +27,8 @@ public record ClusterOptions(
             1,
             6,
             new MetadataSettings(64 << 10, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofSeconds(120)),
-            ChunkServerSettings.DEFAULT);
+            ChunkServerSettings.DEFAULT,
+            StoreType.LOG);
 
     public ClusterOptions withServerCounts(int metadataServerCount, int chunkServerCount) {
         return new ClusterOptions(
@@ -34,7 +37,8 @@ public record ClusterOptions(
                 diskCount,
                 chunkServerCount,
                 metadataSettings,
-                chunkServerSettings);
+                chunkServerSettings,
+                storeType);
     }
 
     public ClusterOptions withLayout(int diskCount, int failureDomainCount) {
@@ -44,7 +48,8 @@ public record ClusterOptions(
                 diskCount,
                 failureDomainCount,
                 metadataSettings,
-                chunkServerSettings);
+                chunkServerSettings,
+                storeType);
     }
 
     public ClusterOptions withSettings(MetadataSettings metadataSettings, ChunkServerSettings chunkServerSettings) {
@@ -54,6 +59,18 @@ public record ClusterOptions(
                 diskCount,
                 failureDomainCount,
                 metadataSettings,
-                chunkServerSettings);
+                chunkServerSettings,
+                storeType);
+    }
+
+    public ClusterOptions withStoreType(StoreType storeType) {
+        return new ClusterOptions(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                failureDomainCount,
+                metadataSettings,
+                chunkServerSettings,
+                storeType);
     }
 }

@@ -161,9 +161,7 @@ final class FaultInjector {
     private void flipReplicaBits(SimulatedDisk disk) {
         double probability = scheduler.getRandom().nextDouble();
         disk.listFileSizes().forEach((path, size) -> {
-            if (path.startsWith(SimulatedChunkServer.REPLICA_DIRECTORY)
-                    && size > 0
-                    && scheduler.drawChance(probability)) {
+            if (SimulatedChunkServer.isReplicaStorage(path) && size > 0 && scheduler.drawChance(probability)) {
                 disk.flipBit(path, scheduler.getRandom().nextInt(size));
             }
         });

@@ -2,6 +2,7 @@ package io.leasefs.verification.simulation;
 
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -92,7 +93,9 @@ public final class RandomizedRun {
                         Duration.ofSeconds(random.nextInt(5, 20)),
                         16 << 20,
                         scheduler.drawElement(List.of(1L << 20, 64L << 20)),
-                        scheduler.drawElement(List.of(256L << 10, 128L << 20))));
+                        scheduler.drawElement(List.of(256L << 10, 128L << 20)),
+                        scheduler.drawLogUniform(32 << 10, 1 << 20)),
+                scheduler.drawElement(List.of(StoreType.values())));
     }
 
     private void drawTiming(SimulatedCluster cluster) {

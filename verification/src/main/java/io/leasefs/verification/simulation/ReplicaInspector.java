@@ -1,5 +1,6 @@
 package io.leasefs.verification.simulation;
 
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.protocol.ChunkId;
@@ -58,7 +59,8 @@ final class ReplicaInspector {
                     return Optional.of(server + " keeps the garbage replica " + replica);
                 }
             }
-            if (server.listReplicaFiles().size() != replicas.size()) {
+            if (cluster.getOptions().storeType() == StoreType.FILE
+                    && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }
         }

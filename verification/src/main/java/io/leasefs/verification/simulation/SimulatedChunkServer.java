@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 
 /** A production {@link ChunkServer} on simulated disks. If it cannot start, its process exits. */
 public final class SimulatedChunkServer extends SimulatedNode {
-    static final String REPLICA_DIRECTORY = "replicas/";
+    private static final String REPLICA_DIRECTORY = "replicas/";
 
     /** What one report connection has carried. */
     private static final class ReportedState {
@@ -66,12 +66,17 @@ public final class SimulatedChunkServer extends SimulatedNode {
         return isAlive() ? Collections.unmodifiableMap(reportedReplicas) : Map.of();
     }
 
-    /** Returns the paths of the replica files on all disks. */
+    /** Returns the paths of the replica files on all disks, of which a shared log has none. */
     public List<String> listReplicaFiles() {
         return disks.stream()
                 .flatMap(disk -> disk.listFileSizes().keySet().stream())
                 .filter(path -> path.startsWith(REPLICA_DIRECTORY))
                 .toList();
+    }
+
+    /** Returns whether {@code path} is a replica file, a log segment, or one of the two copies of a log's checkpoint. */
+    public static boolean isReplicaStorage(String path) {
+        return path.startsWith(REPLICA_DIRECTORY) || path.endsWith(".segment") || path.endsWith("checkpoint.0");
     }
 
     @Override
@@ -151,6 +156,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
             ChunkServer.formatStorage(
                     config.clusterId(),
                     disks.stream().map(SimulatedDisk::mountDisk).toList(),
+                    config.storeType(),
                     scheduler.getRandom());
         } catch (IOException error) {
             throw new UncheckedIOException(error);

@@ -131,7 +131,13 @@ public final class SimulatedCluster {
     public SimulatedChunkServer addChunkServer(String failureDomain) {
         SimulatedHost host = network.addHost("chunk-" + (chunkServers.size() + 1));
         var config = new ChunkServerConfig(
-                CLUSTER_ID, host.getName(), host.getAddress(), failureDomain, getMetadataAddresses(), List.of());
+                CLUSTER_ID,
+                host.getName(),
+                host.getAddress(),
+                failureDomain,
+                getMetadataAddresses(),
+                List.of(),
+                options.storeType());
         return addNode(chunkServers, new SimulatedChunkServer(scheduler, host, config, options));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.chunkserver.ChunkServer;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.pipeline.PipelinePool;
@@ -169,7 +170,10 @@ final class ChunkServerFixture {
         void formatStorage() {
             try {
                 ChunkServer.formatStorage(
-                        "cluster", disks.stream().map(SimulatedDisk::mountDisk).toList(), scheduler.getRandom());
+                        "cluster",
+                        disks.stream().map(SimulatedDisk::mountDisk).toList(),
+                        StoreType.FILE,
+                        scheduler.getRandom());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -191,7 +195,8 @@ final class ChunkServerFixture {
                     host.getAddress(),
                     "rack",
                     List.of(metadataHost.getAddress()),
-                    List.of());
+                    List.of(),
+                    StoreType.FILE);
             CompletableFuture<Void> started = new ChunkServer(
                             loop,
                             List.of(process.createLoop()),

@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 final class PipelineTest {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
-    private final ChunkServerFixture fixture =
-            new ChunkServerFixture(new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES));
+    private final ChunkServerFixture fixture = new ChunkServerFixture(
+            new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES, 1 << 20));
 
     @Test
     void keepsAcknowledgedBytesOnEveryMemberThroughPowerLoss() {

@@ -5,14 +5,19 @@ import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
+import io.leasefs.chunkserver.store.packet.PacketReader;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +31,8 @@ import org.slf4j.LoggerFactory;
  * a replica that is being appended to holds a file descriptor.
  */
 public final class FileReplicaStore implements ReplicaStore {
+    public static final String DIRECTORY = ReplicaFileName.DIRECTORY;
+
     private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStore.class);
     private static final int INDEX_CACHE_BYTES = 16 << 20;
 
@@ -75,7 +82,8 @@ public final class FileReplicaStore implements ReplicaStore {
                     for (ReplicaFileName fileName : fileNames) {
                         lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
                         if (fileName.kind().hasPipeline()) {
-                            scans.add(loadUnsealedReplica(fileName, replicas));
+                            scans.add(new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor())
+                                    .loadInto(replicas));
                         } else {
                             replicas.add(new SealedReplicaFile(this, fileName));
                         }
@@ -94,6 +102,15 @@ public final class FileReplicaStore implements ReplicaStore {
     @Override
     public CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header) {
         return createFile(Kind.TEMPORARY, header, attachedDisk.backgroundExecutor());
+    }
+
+    /** A missing file is damage. Other failures to open, such as too many open files, say nothing about the replica. */
+    PacketReader openReader(String path, ChunkId chunkId) throws IOException {
+        try {
+            return new PacketReader(allocator, disk.openFile(path), chunkId);
+        } catch (NoSuchFileException e) {
+            throw new DamagedReplicaException("replica file " + path + " is missing", e);
+        }
     }
 
     /** Runs {@code change} at background priority, and then makes its effect on the directory durable. */
@@ -125,15 +142,5 @@ public final class FileReplicaStore implements ReplicaStore {
         // The previous process may have ended between a rename and its sync.
         disk.syncDirectory(ReplicaFileName.DIRECTORY);
         return fileNames;
-    }
-
-    /** An unreadable replica is left out, because an empty one would claim that the chunk has no packets. */
-    private CompletableFuture<Void> loadUnsealedReplica(ReplicaFileName fileName, List<StoredReplica> replicas) {
-        var replica = new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor());
-        return replica.loadPackets().thenRun(() -> replicas.add(replica)).exceptionally(error -> {
-            IOException cause = DiskTasks.unwrapIoException(error);
-            LOG.error("Ignoring {} on disk {}: {}", fileName.getPath(), disk.getName(), cause.toString());
-            return null;
-        });
     }
 }

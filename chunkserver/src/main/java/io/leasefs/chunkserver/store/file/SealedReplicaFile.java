@@ -5,6 +5,9 @@ import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.packet.IndexFooter;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
+import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
@@ -53,14 +56,14 @@ final class SealedReplicaFile implements SealedReplica {
 
     @Override
     public Progress readExtent() throws IOException {
-        try (PacketFileReader reader = openReader()) {
+        try (PacketReader reader = openReader()) {
             return loadIndex(reader).extent();
         }
     }
 
     @Override
     public ByteBuf readPackets(long offset, int length) throws IOException {
-        try (PacketFileReader reader = openReader()) {
+        try (PacketReader reader = openReader()) {
             PacketIndex index = store.indexCache.getIfPresent(serialNumber);
             return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
         }
@@ -78,7 +81,7 @@ final class SealedReplicaFile implements SealedReplica {
         return store.changeDirectory(() -> store.disk.deleteFile(getPath()));
     }
 
-    private PacketIndex loadIndex(PacketFileReader reader) throws IOException {
+    private PacketIndex loadIndex(PacketReader reader) throws IOException {
         PacketIndex index;
         try {
             index = IndexFooter.readFooter(reader.file(), chunkId, version);
@@ -93,8 +96,8 @@ final class SealedReplicaFile implements SealedReplica {
         return index;
     }
 
-    private synchronized PacketFileReader openReader() throws IOException {
-        return PacketFileReader.openReader(store, getPath(), chunkId);
+    private synchronized PacketReader openReader() throws IOException {
+        return store.openReader(getPath(), chunkId);
     }
 
     private synchronized void renameToCorrupt() throws IOException {

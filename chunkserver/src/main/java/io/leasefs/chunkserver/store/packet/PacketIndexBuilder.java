@@ -1,11 +1,11 @@
-package io.leasefs.chunkserver.store.file;
+package io.leasefs.chunkserver.store.packet;
 
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.Packets;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Indexes the packets of a replica file in order. */
+/** Indexes the packets of a replica in order. */
 final class PacketIndexBuilder {
     private final PacketSequence sequence = new PacketSequence();
     private final LongArrayList offsets = new LongArrayList();

@@ -1,10 +1,10 @@
-package io.leasefs.chunkserver.store.file;
+package io.leasefs.chunkserver.store.packet;
 
 import io.leasefs.protocol.wire.Progress;
 import java.util.Arrays;
 
 /**
- * An immutable, sparse map from file offsets to positions in a replica file. It has an entry for the first packet, and
+ * An immutable, sparse map from file offsets to positions in the stored packets of a replica. It has an entry for the first packet, and
  * for each packet that starts at least {@link #ENTRY_SPACING_BYTES} after the previous entry.
  *
  * @param extent the offsets that the replica serves
@@ -13,7 +13,7 @@ import java.util.Arrays;
  * @param positions the positions of the indexed packets
  */
 @SuppressWarnings("ArrayRecordComponent") // Successive indexes of a growing replica share their arrays.
-record PacketIndex(Progress extent, long packetBytes, int entryCount, long[] offsets, long[] positions) {
+public record PacketIndex(Progress extent, long packetBytes, int entryCount, long[] offsets, long[] positions) {
     static final int ENTRY_SPACING_BYTES = 32 << 10;
 
     static final PacketIndex EMPTY = new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0]);

@@ -1,6 +1,6 @@
-package io.leasefs.chunkserver.store.file;
+package io.leasefs.chunkserver.store.packet;
 
-import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Encodes the index at the end of a sealed replica file. The layout is in docs/formats/chunk-server-directory.md. */
-final class IndexFooter {
+public final class IndexFooter {
     private static final int FORMAT_VERSION = 1;
     private static final int ENTRY_BYTES = 16;
     private static final int TRAILER_BYTES = 48;
@@ -22,7 +22,7 @@ final class IndexFooter {
 
     private IndexFooter() {}
 
-    static ByteBuffer encodeFooter(ChunkId chunkId, long version, PacketIndex index) {
+    public static ByteBuffer encodeFooter(ChunkId chunkId, long version, PacketIndex index) {
         ByteBuffer footer = ByteBuffer.allocate(index.entryCount() * ENTRY_BYTES + TRAILER_BYTES);
         for (int entryIndex = 0; entryIndex < index.entryCount(); entryIndex++) {
             footer.putLong(index.offsets()[entryIndex]).putLong(index.positions()[entryIndex]);
@@ -34,7 +34,8 @@ final class IndexFooter {
     }
 
     /** Reads and validates the footer. Every failure is a {@link DamagedReplicaException}. */
-    static PacketIndex readFooter(DiskFile file, ChunkId chunkId, long version) throws DamagedReplicaException {
+    public static PacketIndex readFooter(ReadableFile file, ChunkId chunkId, long version)
+            throws DamagedReplicaException {
         try {
             long fileBytes = file.getSize();
             checkFooter(fileBytes >= TRAILER_BYTES, "is truncated");
@@ -48,14 +49,17 @@ final class IndexFooter {
             footer = footerBytes <= footer.limit()
                     ? footer.slice(footer.limit() - footerBytes, footerBytes)
                     : readTail(file, fileBytes, footerBytes);
-            return decodeFooter(footer, entryCount, fileBytes - footerBytes, chunkId, version);
+            return decodeFooter(footer, fileBytes - footerBytes, chunkId, version);
         } catch (IOException e) {
             throw new DamagedReplicaException("replica of chunk " + chunkId + ": " + e.getMessage(), e);
         }
     }
 
-    private static PacketIndex decodeFooter(
-            ByteBuffer footer, int entryCount, long packetBytes, ChunkId chunkId, long version) throws IOException {
+    /** Validates a footer that fills {@code footer} from index 0 and describes {@code packetBytes} of packets. */
+    public static PacketIndex decodeFooter(ByteBuffer footer, long packetBytes, ChunkId chunkId, long version)
+            throws IOException {
+        int entryCount = (footer.limit() - TRAILER_BYTES) / ENTRY_BYTES;
+        checkFooter(entryCount > 0, "is truncated");
         int checksumIndex = footer.limit() - Integer.BYTES;
         checkFooter(
                 footer.getInt(checksumIndex) == computeChecksum(footer.slice(0, checksumIndex)), "fails its CRC32C");
@@ -85,7 +89,7 @@ final class IndexFooter {
         return new PacketIndex(extent, packetBytes, entryCount, offsets, positions);
     }
 
-    private static ByteBuffer readTail(DiskFile file, long fileBytes, int tailBytes) throws IOException {
+    private static ByteBuffer readTail(ReadableFile file, long fileBytes, int tailBytes) throws IOException {
         ByteBuffer tail = ByteBuffer.allocate(tailBytes);
         file.readBytes(tail, fileBytes - tailBytes);
         return tail.clear();

@@ -1,6 +1,6 @@
-package io.leasefs.chunkserver.store.file;
+package io.leasefs.chunkserver.store.packet;
 
-import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
@@ -12,23 +12,13 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 
-/** Parses the packets of an open replica file. It trusts no byte that a checksum has not covered. Methods block. */
-record PacketFileReader(ByteBufAllocator allocator, DiskFile file, ChunkId chunkId) implements Closeable {
+/** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
+public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId) implements Closeable {
     private static final int SCAN_BUFFER_BYTES = 1 << 20;
 
-    /** A missing file is damage. Other failures to open, such as too many open files, say nothing about the replica. */
-    static PacketFileReader openReader(FileReplicaStore store, String path, ChunkId chunkId) throws IOException {
-        try {
-            return new PacketFileReader(store.allocator, store.disk.openFile(path), chunkId);
-        } catch (NoSuchFileException e) {
-            throw new DamagedReplicaException("replica file " + path + " is missing", e);
-        }
-    }
-
     /** Indexes the longest prefix of intact, consecutive packets within the first {@code limitBytes}. */
-    PacketIndex scanPackets(long limitBytes) throws IOException {
+    public PacketIndex scanPackets(long limitBytes) throws IOException {
         var builder = new PacketIndexBuilder();
         boolean hasMore = limitBytes > 0;
         while (hasMore) {
@@ -48,7 +38,7 @@ record PacketFileReader(ByteBufAllocator allocator, DiskFile file, ChunkId chunk
     }
 
     /** Implements {@link io.leasefs.chunkserver.store.StoredReplica#readPackets} with one read of the file. */
-    ByteBuf readPackets(PacketIndex packetIndex, long offset, int length) throws IOException {
+    public ByteBuf readPackets(PacketIndex packetIndex, long offset, int length) throws IOException {
         long extentStart = packetIndex.extent().getStartOffset();
         long extentEnd = packetIndex.extent().getEndOffset();
         if (offset < extentStart || offset >= extentEnd) {

@@ -1,0 +1,71 @@
+package io.leasefs.chunkserver.store.log;
+
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.disk.ReadableFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Presents the extents of a replica as one file. It keeps the last segment that it read open. Methods block. */
+final class ExtentReader implements ReadableFile {
+    private final Disk disk;
+    private final ExtentMap extents;
+    private @Nullable DiskFile segmentFile;
+    private int openSegment;
+
+    ExtentReader(Disk disk, ExtentMap extents) {
+        this.disk = disk;
+        this.extents = extents;
+    }
+
+    /** Reads {@code length} bytes at one address. Bytes beyond the end of the segment read as zeros. */
+    static ByteBuffer readBlob(Disk disk, long address, int length) throws IOException {
+        ByteBuffer blob = ByteBuffer.allocate(length);
+        try (var reader = new ExtentReader(disk, ExtentMap.EMPTY.appendExtent(address, length))) {
+            reader.readBytes(blob, 0);
+        }
+        return blob.clear();
+    }
+
+    @Override
+    public long getSize() {
+        return extents.getSizeBytes();
+    }
+
+    @Override
+    public void readBytes(ByteBuffer target, long position) throws IOException {
+        long nextPosition = position;
+        while (target.hasRemaining() && nextPosition < extents.getSizeBytes()) {
+            int index = extents.findExtent(nextPosition);
+            long skippedBytes = nextPosition - extents.getPosition(index);
+            long address = extents.getAddress(index) + skippedBytes;
+            ByteBuffer part = target.slice(
+                    target.position(), (int) Math.min(target.remaining(), extents.getLength(index) - skippedBytes));
+            openSegment(Addresses.getSegment(address)).readBytes(part, Addresses.getPosition(address));
+            target.position(target.position() + part.position());
+            if (part.hasRemaining()) {
+                return;
+            }
+            nextPosition += part.position();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        DiskFile file = segmentFile;
+        segmentFile = null;
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private DiskFile openSegment(int segment) throws IOException {
+        if (segmentFile == null || openSegment != segment) {
+            close();
+            segmentFile = disk.openFile(Addresses.getSegmentPath(segment));
+            openSegment = segment;
+        }
+        return segmentFile;
+    }
+}

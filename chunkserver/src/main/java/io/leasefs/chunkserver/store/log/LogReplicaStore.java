@@ -1,0 +1,150 @@
+package io.leasefs.chunkserver.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
+import io.leasefs.chunkserver.wire.Checkpoint;
+import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store in which all replicas of a disk share one group-committed log. Any number of concurrent flushes, creations
+ * and fences cost one sequential write and one sync together. The price is that a replica is scattered over the log,
+ * and that space comes back only when a whole segment is dead or has been compacted.
+ */
+public final class LogReplicaStore implements ReplicaStore {
+    public static final String DIRECTORY = Addresses.DIRECTORY;
+
+    /** Keeps the live part of a segment well inside the disk's reserve, so that a full disk can still compact. */
+    private static final int MIN_SEGMENTS_PER_DISK = 128;
+
+    private static final int MIN_SEGMENTS_PER_CHECKPOINT = 2;
+
+    private final EventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final AttachedDisk attachedDisk;
+    private final long maxSegmentBytes;
+    private final Catalog catalog = new Catalog();
+    private @Nullable OpenLog log;
+    private @Nullable SpaceReclaimer reclaimer;
+
+    public LogReplicaStore(
+            EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, long maxSegmentBytes) {
+        this.maxSegmentBytes = maxSegmentBytes;
+        this.loop = loop;
+        this.allocator = allocator;
+        this.attachedDisk = attachedDisk;
+    }
+
+    /** Creates an empty store, and refuses a disk that holds segments. Blocks. */
+    public static void formatStore(Disk disk, RandomGenerator random) throws IOException {
+        disk.createDirectory(DIRECTORY);
+        disk.syncDirectory("");
+        if (disk.listDirectory(DIRECTORY).stream().anyMatch(name -> Addresses.parseSegmentName(name) != null)) {
+            throw new IOException("cannot format " + disk.getName() + ": it holds log segments");
+        }
+        CheckpointFiles.writeCheckpoint(
+                disk,
+                Checkpoint.newBuilder()
+                        .setFormatVersion(CheckpointFiles.FORMAT_VERSION)
+                        .setSalt(random.nextLong())
+                        .build());
+    }
+
+    @Override
+    public CompletableFuture<List<StoredReplica>> loadReplicas() {
+        Disk disk = attachedDisk.disk();
+        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> {
+                    long segmentBytes = Math.min(maxSegmentBytes, disk.getCapacityBytes() / MIN_SEGMENTS_PER_DISK);
+                    var spare = new SpareSegment(disk, Math.max(segmentBytes, Disk.BLOCK_BYTES));
+                    spare.createIfPossible();
+                    return spare;
+                })
+                .thenCompose(spare -> DiskTasks.submitTask(
+                                attachedDisk.writeExecutor(), loop, () -> LogLoader.loadLog(disk, catalog))
+                        .thenCompose(loadedLog -> openLog(loadedLog, spare)));
+    }
+
+    @Override
+    public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
+        var replica = new UnsealedLogReplica(this, catalog.allocateSerialNumber(), header, false);
+        return replica.storeHeader(header).thenApply(_ -> replica);
+    }
+
+    @Override
+    public CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header) {
+        long serialNumber = catalog.allocateSerialNumber();
+        catalog.putEntry(new Unsealed(serialNumber, null, ExtentMap.EMPTY));
+        return CompletableFuture.completedFuture(new UnsealedLogReplica(this, serialNumber, header, true));
+    }
+
+    OpenLog getLog() {
+        return requireNonNull(log, "the store is not loaded");
+    }
+
+    /**
+     * A full disk whose spare segment is used up must still free space, so the replica is dropped from the catalog. If it
+     * returns after a restart, it is either whole or marked corrupt.
+     */
+    CompletableFuture<Void> deleteReplica(long serialNumber) {
+        return getLog().writer()
+                .writeRecord(
+                        LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true))
+                .whenComplete((_, _) -> {
+                    catalog.removeEntry(serialNumber);
+                    requireNonNull(reclaimer).recordDeletion();
+                })
+                .exceptionallyCompose(error -> DiskTasks.unwrapIoException(error) instanceof DiskFullException
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(error))
+                .thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<List<StoredReplica>> openLog(LoadedLog loadedLog, SpareSegment spare) {
+        long segmentBytes = spare.segmentBytes();
+        var writer = new LogWriter(loop, attachedDisk, loadedLog.format(), catalog, loadedLog.nextSegment(), spare);
+        var openLog = new OpenLog(
+                loop,
+                attachedDisk,
+                catalog,
+                new LogReader(attachedDisk.disk(), allocator, catalog),
+                writer,
+                new IndexCommitter(writer, catalog.getSegments()));
+        var spaceReclaimer = new SpaceReclaimer(
+                openLog,
+                new Checkpointer(openLog, loadedLog, MIN_SEGMENTS_PER_CHECKPOINT * segmentBytes),
+                new Compactor(openLog, segmentBytes));
+        log = openLog;
+        reclaimer = spaceReclaimer;
+        List<StoredReplica> replicas = new ArrayList<>();
+        List<CompletableFuture<Void>> scans = new ArrayList<>();
+        for (CatalogEntry entry : catalog.listEntries()) {
+            switch (entry) {
+                case Sealed sealed -> replicas.add(new SealedLogReplica(this, sealed));
+                case Unsealed unsealed ->
+                    scans.add(UnsealedLogReplica.fromEntry(this, unsealed).loadInto(replicas));
+            }
+        }
+        return CompletableFuture.allOf(scans.toArray(CompletableFuture[]::new)).thenApply(_ -> {
+            spaceReclaimer.start();
+            return replicas;
+        });
+    }
+}

@@ -1,0 +1,252 @@
+package io.leasefs.chunkserver.store.log;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
+import io.leasefs.chunkserver.wire.AppendRecord;
+import io.leasefs.chunkserver.wire.BatchTable;
+import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit: everything that arrives while one batch is written shares the next one, so a disk does one write and
+ * one sync for any number of replicas. Confined to the store's loop.
+ *
+ * <p>A batch is applied to the catalog before its futures complete. A failed batch fails all of them and ends its
+ * segment, so a failed sync is never followed by another on the same file.
+ */
+final class LogWriter {
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+
+    /** Bounds what copies and compaction add to the wait of a flush. */
+    private static final int MAX_BACKGROUND_BYTES = 1 << 20;
+
+    /** Charged per request, so that the byte limits bound the table too. */
+    private static final int REQUEST_OVERHEAD_BYTES = 256;
+
+    private record Request(
+            LogRecord.@Nullable Builder record,
+            List<ByteBuffer> payload,
+            int payloadBytes,
+            CompletableFuture<Long> result) {
+        boolean hasPayload() {
+            return payloadBytes > 0;
+        }
+    }
+
+    private final EventLoop loop;
+    private final AttachedDisk attachedDisk;
+    private final Catalog catalog;
+    private final SegmentAppender appender;
+    private final SpareSegment spare;
+    private final ArrayDeque<Request> foregroundQueue = new ArrayDeque<>();
+    private final ArrayDeque<Request> backgroundQueue = new ArrayDeque<>();
+    private Runnable batchListener = () -> {};
+    private long nextAddress;
+    private long writtenBytes;
+    private boolean isBusy;
+
+    /** While set, only records without a payload are written, into the spare segment. */
+    private boolean isDiskFull;
+
+    private boolean isSegmentEndRequested;
+
+    LogWriter(
+            EventLoop loop,
+            AttachedDisk attachedDisk,
+            BatchFormat format,
+            Catalog catalog,
+            int firstSegment,
+            SpareSegment spare) {
+        this.loop = loop;
+        this.attachedDisk = attachedDisk;
+        this.catalog = catalog;
+        this.appender = new SegmentAppender(attachedDisk.disk(), format, spare);
+        this.spare = spare;
+        this.nextAddress = Addresses.createAddress(firstSegment, 0);
+    }
+
+    void setBatchListener(Runnable listener) {
+        batchListener = listener;
+    }
+
+    /** Returns the address of the first batch that the catalog does not include. */
+    long getNextAddress() {
+        return nextAddress;
+    }
+
+    /** Returns the size of all batches that this writer has written. */
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    /** Logs a record without a payload, in the next batch. */
+    CompletableFuture<Long> writeRecord(LogRecord.Builder record) {
+        return submitRequest(record, List.of(), false);
+    }
+
+    /** Logs packets that continue a replica at {@code position}. The buffers must stay valid until completion. */
+    CompletableFuture<Long> writePackets(
+            long serialNumber, long position, List<ByteBuffer> packets, boolean isBackground) {
+        LogRecord.Builder record = LogRecord.newBuilder()
+                .setSerialNumber(serialNumber)
+                .setAppend(AppendRecord.newBuilder().setPosition(position));
+        return submitRequest(record, packets, isBackground);
+    }
+
+    /**
+     * Stores bytes that a later record will refer to, and returns their address. A record in the same batch could
+     * survive a power loss that tears the bytes. The caller references them in the segment table at completion.
+     */
+    CompletableFuture<Long> writeBlob(ByteBuffer bytes, boolean isBackground) {
+        return submitRequest(null, List.of(bytes), isBackground);
+    }
+
+    /** Makes the next batch start a segment, so that the current one can be reclaimed. */
+    void endSegment() {
+        isSegmentEndRequested = true;
+        scheduleBatch();
+    }
+
+    private CompletableFuture<Long> submitRequest(
+            LogRecord.@Nullable Builder record, List<ByteBuffer> payload, boolean isBackground) {
+        int payloadBytes = 0;
+        for (ByteBuffer buffer : payload) {
+            payloadBytes += buffer.remaining();
+        }
+        var request = new Request(record, payload, payloadBytes, new CompletableFuture<>());
+        (isBackground ? backgroundQueue : foregroundQueue).add(request);
+        scheduleBatch();
+        return request.result();
+    }
+
+    /** Defers the batch, so that the other messages of this loop iteration join it. */
+    private void scheduleBatch() {
+        if (!isBusy) {
+            isBusy = true;
+            loop.execute(this::startBatch);
+        }
+    }
+
+    private void startBatch() {
+        if (isSegmentEndRequested || Addresses.getPosition(nextAddress) >= spare.segmentBytes()) {
+            skipToNextSegment();
+            DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, appender::closeSegment)
+                    .whenComplete((_, _) -> loop.execute(this::startBatch));
+            return;
+        }
+        if (isDiskFull
+                && (!backgroundQueue.isEmpty() || foregroundQueue.stream().anyMatch(Request::hasPayload))) {
+            probeFreeSpace();
+        } else {
+            writeBatch();
+        }
+    }
+
+    private void probeFreeSpace() {
+        DiskTasks.handleResult(
+                loop,
+                DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, spare::createSpare),
+                _ -> {
+                    isDiskFull = false;
+                    isSegmentEndRequested = true;
+                    startBatch();
+                },
+                error -> {
+                    failPayloadRequests(error);
+                    writeBatch();
+                });
+    }
+
+    private void failPayloadRequests(IOException error) {
+        List<Request> requests = Stream.concat(foregroundQueue.stream(), backgroundQueue.stream())
+                .filter(Request::hasPayload)
+                .toList();
+        foregroundQueue.removeIf(Request::hasPayload);
+        backgroundQueue.clear();
+        loop.execute(() -> requests.forEach(request -> request.result().completeExceptionally(error)));
+    }
+
+    private void writeBatch() {
+        List<Request> requests = new ArrayList<>();
+        takeRequests(foregroundQueue, MAX_BATCH_BYTES, requests);
+        takeRequests(backgroundQueue, MAX_BACKGROUND_BYTES, requests);
+        if (requests.isEmpty()) {
+            isBusy = false;
+            return;
+        }
+        BatchTable.Builder table = BatchTable.newBuilder();
+        List<ByteBuffer> payloads = new ArrayList<>(requests.size());
+        int payloadBytes = 0;
+        for (Request request : requests) {
+            LogRecord.Builder record = request.record();
+            if (record != null) {
+                if (record.hasAppend()) {
+                    record.getAppendBuilder().setPayloadOffset(payloadBytes).setLength(request.payloadBytes());
+                }
+                table.addRecords(record);
+            }
+            payloads.addAll(request.payload());
+            payloadBytes += request.payloadBytes();
+        }
+        long address = nextAddress;
+        boolean usesSpare = isDiskFull;
+        Batch batch = BatchFormat.createBatch(address, table.build(), payloadBytes);
+        DiskTasks.handleResult(
+                loop,
+                DiskTasks.submitAction(
+                        attachedDisk.writeExecutor(),
+                        loop,
+                        () -> appender.writeBatch(address, batch, payloads, usesSpare)),
+                _ -> completeBatch(batch, requests),
+                error -> failBatch(error, requests));
+    }
+
+    private void completeBatch(Batch batch, List<Request> requests) {
+        catalog.applyBatch(batch);
+        writtenBytes += batch.getEndAddress() - nextAddress;
+        nextAddress = batch.getEndAddress();
+        long payloadAddress = batch.payloadAddress();
+        for (Request request : requests) {
+            request.result().complete(payloadAddress);
+            payloadAddress += request.payloadBytes();
+        }
+        batchListener.run();
+        startBatch();
+    }
+
+    private void failBatch(IOException error, List<Request> requests) {
+        skipToNextSegment();
+        if (error instanceof DiskFullException && !isDiskFull) {
+            isDiskFull = true;
+            requests.reversed().forEach(foregroundQueue::addFirst);
+            failPayloadRequests(error);
+        } else {
+            requests.forEach(request -> request.result().completeExceptionally(error));
+        }
+        startBatch();
+    }
+
+    private void skipToNextSegment() {
+        isSegmentEndRequested = false;
+        nextAddress = Addresses.createAddress(Addresses.getSegment(nextAddress) + 1, 0);
+    }
+
+    private static void takeRequests(ArrayDeque<Request> queue, int limitBytes, List<Request> requests) {
+        long takenBytes = 0;
+        while (takenBytes < limitBytes && !queue.isEmpty()) {
+            Request request = queue.remove();
+            requests.add(request);
+            takenBytes += request.payloadBytes() + REQUEST_OVERHEAD_BYTES;
+        }
+    }
+}

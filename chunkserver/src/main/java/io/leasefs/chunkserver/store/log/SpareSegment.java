@@ -1,0 +1,52 @@
+package io.leasefs.chunkserver.store.log;
+
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.chunkserver.disk.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of zeros that becomes the next segment when another program has filled the disk. Overwriting it needs no
+ * space, so fences and deletions are still logged. Methods block.
+ */
+record SpareSegment(Disk disk, long segmentBytes) {
+    private static final String NAME = "spare";
+    private static final String PATH = Addresses.DIRECTORY + "/" + NAME;
+    private static final String TEMPORARY_PATH = PATH + ".temporary";
+    private static final int MAX_SPARE_BYTES = 4 << 20;
+
+    /** Creates the file, unless it exists or the disk is full. */
+    void createIfPossible() throws IOException {
+        try {
+            if (!exists()) {
+                createSpare();
+            }
+        } catch (DiskFullException _) {
+            // The log creates it after its next write fails and space has returned.
+        }
+    }
+
+    /** Creates or replaces the file. Success shows that the disk has space. */
+    void createSpare() throws IOException {
+        try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
+            file.appendDurably(0, ByteBuffer.allocate((int) Math.min(segmentBytes, MAX_SPARE_BYTES)));
+        }
+        disk.renameFile(TEMPORARY_PATH, PATH);
+    }
+
+    /** Renames the file to {@code segmentPath} and opens it, or returns null if there is none. */
+    @Nullable
+    DiskFile takeSpare(String segmentPath) throws IOException {
+        if (!exists()) {
+            return null;
+        }
+        disk.renameFile(PATH, segmentPath);
+        return disk.openFile(segmentPath);
+    }
+
+    private boolean exists() throws IOException {
+        return disk.listDirectory(Addresses.DIRECTORY).contains(NAME);
+    }
+}

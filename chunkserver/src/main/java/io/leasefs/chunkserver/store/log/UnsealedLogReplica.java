@@ -1,0 +1,108 @@
+package io.leasefs.chunkserver.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.packet.AbstractUnsealedReplica;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
+import io.leasefs.chunkserver.store.packet.PacketReader;
+import io.leasefs.chunkserver.wire.HeaderRecord;
+import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.ChunkId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An unsealed replica whose packets are extents of the shared log. */
+final class UnsealedLogReplica extends AbstractUnsealedReplica {
+    /** Bounds the memory of a replica that gets many tiny flushes. Its writer continues in its next chunk. */
+    private static final int MAX_EXTENT_COUNT = 1 << 17;
+
+    private final LogReplicaStore store;
+    private final OpenLog log;
+    private final long serialNumber;
+    private final boolean isCopy;
+
+    UnsealedLogReplica(LogReplicaStore store, long serialNumber, ReplicaHeader header, boolean isCopy) {
+        super(store.getLog().loop(), store.getLog().attachedDisk(), header);
+        this.store = store;
+        this.log = store.getLog();
+        this.serialNumber = serialNumber;
+        this.isCopy = isCopy;
+    }
+
+    static UnsealedLogReplica fromEntry(LogReplicaStore store, Unsealed entry) {
+        HeaderRecord record = requireNonNull(entry.header());
+        var header = new ReplicaHeader(
+                new ChunkId(record.getFileId(), record.getChunkIndex()),
+                record.getVersion(),
+                record.getAttempt(),
+                record.getPipelineId(),
+                record.getIsFenced());
+        return new UnsealedLogReplica(store, entry.serialNumber(), header, false);
+    }
+
+    @Override
+    public ReplicaStore getStore() {
+        return store;
+    }
+
+    @Override
+    protected <T> T readStoredPackets(PacketRead<T> read) throws IOException {
+        return log.reader().readReplica(serialNumber, entry -> {
+            try (PacketReader packets = log.reader().openPackets(entry, getChunkId())) {
+                return read.readFrom(packets);
+            }
+        });
+    }
+
+    @Override
+    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets) {
+        if (getExtents().getCount() >= MAX_EXTENT_COUNT) {
+            return CompletableFuture.supplyAsync(() -> 0L, log.loop())
+                    .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
+                            "replica of chunk %s has reached %d extents".formatted(getChunkId(), MAX_EXTENT_COUNT))));
+        }
+        return log.writer().writePackets(serialNumber, position, packets, isCopy);
+    }
+
+    @Override
+    protected CompletableFuture<?> storeHeader(ReplicaHeader header) {
+        return log.writer()
+                .writeRecord(LogRecord.newBuilder()
+                        .setSerialNumber(serialNumber)
+                        .setHeader(HeaderRecord.newBuilder()
+                                .setFileId(header.chunkId().fileId())
+                                .setChunkIndex(header.chunkId().chunkIndex())
+                                .setVersion(header.version())
+                                .setAttempt(header.attempt())
+                                .setPipelineId(header.pipelineId())
+                                .setIsFenced(header.isFenced())));
+    }
+
+    @Override
+    protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
+        return log.indexCommitter()
+                .commitIndex(serialNumber, getChunkId(), getVersion(), getExtents(), sealedIndex)
+                .thenApply(_ -> new SealedLogReplica(store, (Sealed) getEntry()));
+    }
+
+    @Override
+    protected CompletableFuture<Void> removeStoredReplica() {
+        return store.deleteReplica(serialNumber);
+    }
+
+    private ExtentMap getExtents() {
+        return ((Unsealed) getEntry()).extents();
+    }
+
+    private CatalogEntry getEntry() {
+        return requireNonNull(log.catalog().findEntry(serialNumber));
+    }
+}

@@ -1,0 +1,295 @@
+package io.leasefs.chunkserver.store.packet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.AppendListener;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The states of an unsealed replica, which are the same in every store. A subclass only stores bytes: the packets as
+ * one gapless sequence, the header and the seal. At most one of its operations runs at a time, on the store's loop,
+ * and none writes below the end of the durable packets.
+ */
+public abstract class AbstractUnsealedReplica implements UnsealedReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(AbstractUnsealedReplica.class);
+
+    /** A blocking read of the stored packets. */
+    protected interface PacketRead<T> {
+        T readFrom(PacketReader reader) throws IOException;
+    }
+
+    private final EventLoop loop;
+    private final AttachedDisk attachedDisk;
+    private final PacketIndexBuilder indexBuilder = new PacketIndexBuilder();
+
+    private volatile ReplicaHeader header;
+    private volatile PacketIndex index = PacketIndex.EMPTY;
+    private volatile Progress durable = Progress.getDefaultInstance();
+    private volatile boolean isFailed;
+
+    private List<ByteBuf> queuedPackets = new ArrayList<>();
+    private boolean isWriting;
+
+    /** Null while the replica accepts appends. */
+    private @Nullable CompletableFuture<Void> appendsStopped;
+
+    protected AbstractUnsealedReplica(EventLoop loop, AttachedDisk attachedDisk, ReplicaHeader header) {
+        this.loop = loop;
+        this.attachedDisk = attachedDisk;
+        this.header = header;
+    }
+
+    /** Runs {@code read} on the stored bytes. Any thread may call it. Blocks. */
+    protected abstract <T> T readStoredPackets(PacketRead<T> read) throws IOException;
+
+    /** Makes {@code packets} durable after the first {@code position} bytes. Never completes inline. */
+    protected abstract CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets);
+
+    protected abstract CompletableFuture<?> storeHeader(ReplicaHeader newHeader);
+
+    protected abstract CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex);
+
+    protected abstract CompletableFuture<Void> removeStoredReplica();
+
+    /** Makes durable what an earlier process wrote, unless loading the store did. Blocks. */
+    protected void syncLoadedPackets() throws IOException {}
+
+    /** Runs once, after the last {@link #storePackets} has completed. */
+    protected void releaseAppendResources() {}
+
+    @Override
+    public final ChunkId getChunkId() {
+        return header.chunkId();
+    }
+
+    @Override
+    public final long getVersion() {
+        return header.version();
+    }
+
+    @Override
+    public final ReplicaHeader getHeader() {
+        return header;
+    }
+
+    @Override
+    public final Progress getDurable() {
+        return durable;
+    }
+
+    @Override
+    public final boolean isFailed() {
+        return isFailed;
+    }
+
+    @Override
+    public final Progress readExtent() {
+        return index.extent();
+    }
+
+    @Override
+    public final ByteBuf readPackets(long offset, int length) throws IOException {
+        // Taken first: the stored bytes only grow, so they cover this index.
+        PacketIndex durableIndex = index;
+        return readStoredPackets(reader -> reader.readPackets(durableIndex, offset, length));
+    }
+
+    @Override
+    public final void appendPackets(ByteBuf packets, AppendListener listener) {
+        checkState(appendsStopped == null, "replica of chunk %s accepts no appends", getChunkId());
+        queuedPackets.add(packets);
+        if (!isWriting) {
+            startWrite(listener);
+        }
+    }
+
+    @Override
+    public final CompletableFuture<Void> stopAppends() {
+        if (appendsStopped == null) {
+            appendsStopped = new CompletableFuture<>();
+            if (!isWriting) {
+                finishAppends(appendsStopped);
+            }
+        }
+        return appendsStopped;
+    }
+
+    @Override
+    public final CompletableFuture<Void> verifyPackets() {
+        return stopAppends().thenCompose(_ -> {
+            long packetBytes = index.packetBytes();
+            if (packetBytes == 0) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return DiskTasks.submitTask(
+                            attachedDisk.readExecutor(),
+                            loop,
+                            () -> readStoredPackets(reader -> reader.scanPackets(packetBytes)))
+                    .thenAccept(verified -> {
+                        if (verified.packetBytes() < packetBytes) {
+                            isFailed = true;
+                            durable = verified.extent();
+                        }
+                    });
+        });
+    }
+
+    @Override
+    public final CompletableFuture<Void> fenceReplica(long version) {
+        ReplicaHeader fencedHeader = header.withFence(version);
+        return modifyReplica(() -> storeHeader(fencedHeader).thenRun(() -> header = fencedHeader));
+    }
+
+    @Override
+    public final CompletableFuture<SealedReplica> sealReplica(long startOffset, long endOffset) {
+        return modifyReplica(() -> {
+            checkArgument(
+                    durable.getStartOffset() <= startOffset
+                            && startOffset < endOffset
+                            && endOffset <= durable.getEndOffset(),
+                    "replica of chunk %s does not cover [%s, %s)",
+                    getChunkId(),
+                    startOffset,
+                    endOffset);
+            return storeSeal(index.withExtent(startOffset, endOffset));
+        });
+    }
+
+    @Override
+    public final CompletableFuture<Void> deleteReplica() {
+        return stopAppends().thenCompose(_ -> removeStoredReplica());
+    }
+
+    /**
+     * Finds the verified prefix that an earlier process wrote, syncs it, and adds this replica to {@code inventory}. An
+     * unreadable replica is left out, because an empty one would claim that the chunk has no packets.
+     */
+    public final CompletableFuture<Void> loadInto(List<StoredReplica> inventory) {
+        appendsStopped = CompletableFuture.completedFuture(null);
+        return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, this::loadPackets)
+                .thenRun(() -> inventory.add(this))
+                .exceptionally(error -> {
+                    logLoadError("Ignoring", DiskTasks.unwrapIoException(error));
+                    return null;
+                });
+    }
+
+    private void loadPackets() throws IOException {
+        index = readStoredPackets(reader -> reader.scanPackets(reader.file().getSize()));
+        durable = index.extent();
+        try {
+            if (index.packetBytes() > 0) {
+                syncLoadedPackets();
+            }
+        } catch (IOException e) {
+            logLoadError("Cannot sync", e);
+            isFailed = true;
+        }
+    }
+
+    private void logLoadError(String action, IOException error) {
+        LOG.error(
+                "{} the replica of chunk {} on disk {}: {}",
+                action,
+                getChunkId(),
+                attachedDisk.disk().getName(),
+                error.toString());
+    }
+
+    /** Runs {@code modification} after the appends. Its failure fails the replica, unless the disk was only full. */
+    private <T extends @Nullable Object> CompletableFuture<T> modifyReplica(
+            Supplier<CompletableFuture<T>> modification) {
+        return stopAppends()
+                .thenCompose(_ -> isFailed
+                        ? CompletableFuture.<T>failedFuture(
+                                new IOException("replica of chunk " + getChunkId() + " has failed"))
+                        : modification.get())
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        recordFailure(DiskTasks.unwrapIoException(error));
+                    }
+                });
+    }
+
+    private void recordFailure(IOException error) {
+        if (!(error instanceof DiskFullException)) {
+            isFailed = true;
+        }
+    }
+
+    private void startWrite(AppendListener listener) {
+        isWriting = true;
+        List<ByteBuf> batch = queuedPackets;
+        queuedPackets = new ArrayList<>();
+        List<ByteBuffer> sources = new ArrayList<>(batch.size());
+        for (ByteBuf packets : batch) {
+            Collections.addAll(sources, packets.nioBuffers());
+        }
+        DiskTasks.handleResult(
+                loop,
+                storePackets(indexBuilder.getPacketBytes(), sources),
+                _ -> completeWrite(batch, listener),
+                error -> failWrite(batch, error, listener));
+    }
+
+    private void completeWrite(List<ByteBuf> batch, AppendListener listener) {
+        for (ByteBuf packets : batch) {
+            for (int packetIndex = packets.readerIndex();
+                    packetIndex < packets.writerIndex();
+                    packetIndex += Packets.getPacketLength(packets, packetIndex)) {
+                checkState(indexBuilder.addPacket(packets, packetIndex), "gap in chunk %s", getChunkId());
+            }
+            packets.release();
+        }
+        PacketIndex newIndex = indexBuilder.buildIndex();
+        index = newIndex;
+        durable = newIndex.extent();
+        isWriting = false;
+        if (!queuedPackets.isEmpty()) {
+            startWrite(listener);
+        } else if (appendsStopped != null) {
+            finishAppends(appendsStopped);
+        }
+        listener.onDurable(newIndex.extent());
+    }
+
+    private void failWrite(List<ByteBuf> batch, IOException error, AppendListener listener) {
+        recordFailure(error);
+        isWriting = false;
+        batch.forEach(ByteBuf::release);
+        queuedPackets.forEach(ByteBuf::release);
+        queuedPackets.clear();
+        if (appendsStopped == null) {
+            appendsStopped = new CompletableFuture<>();
+        }
+        finishAppends(appendsStopped);
+        listener.onAppendFailure(error);
+    }
+
+    private void finishAppends(CompletableFuture<Void> stopped) {
+        releaseAppendResources();
+        stopped.complete(null);
+    }
+}

@@ -1,0 +1,54 @@
+package io.leasefs.chunkserver.volume;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.chunkserver.store.file.FileReplicaStore;
+import io.leasefs.chunkserver.store.log.LogReplicaStore;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Formats and opens a store of either type.
+ *
+ * @param maxOpenFiles the descriptors that a file-per-replica store may hold between appends
+ * @param maxSegmentBytes the segment size of a shared-log store
+ */
+public record ReplicaStores(EventLoop loop, ByteBufAllocator allocator, int maxOpenFiles, long maxSegmentBytes) {
+
+    /** Creates an empty store, and refuses a disk that holds replicas. An interrupted format keeps its type. Blocks. */
+    public static void formatStore(Disk disk, StoreType type, RandomGenerator random) throws IOException {
+        StoreType existingType = findStoreType(disk);
+        switch (existingType == null ? type : existingType) {
+            case LOG -> LogReplicaStore.formatStore(disk, random);
+            case FILE -> FileReplicaStore.formatStore(disk);
+        }
+    }
+
+    /** Returns the store that the disk was formatted with, not yet loaded. */
+    public CompletableFuture<ReplicaStore> openStore(AttachedDisk disk) {
+        return DiskTasks.submitTask(disk.writeExecutor(), loop, () -> switch (findStoreType(disk.disk())) {
+            case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes);
+            case FILE -> new FileReplicaStore(loop, allocator, disk, maxOpenFiles);
+            case null -> throw new IOException("disk " + disk.disk().getName() + " has no replica store");
+        });
+    }
+
+    private static @Nullable StoreType findStoreType(Disk disk) throws IOException {
+        for (String name : disk.listDirectory("")) {
+            if (name.equals(LogReplicaStore.DIRECTORY)) {
+                return StoreType.LOG;
+            }
+            if (name.equals(FileReplicaStore.DIRECTORY)) {
+                return StoreType.FILE;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,32 @@
+package io.leasefs.verification.chunkserver;
+
+import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.log.LogReplicaStore;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.SplittableRandom;
+
+final class LogReplicaStoreTest extends AbstractReplicaStoreTest {
+    static final int SEGMENT_BYTES = 256 << 10;
+
+    /** Has small segments, so that replicas span several and checkpoints are frequent. */
+    static final class LogStoreType implements StoreFixture.StoreType {
+        @Override
+        public void formatStore(Disk disk) throws IOException {
+            LogReplicaStore.formatStore(disk, new SplittableRandom(1));
+        }
+
+        @Override
+        public ReplicaStore createStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk disk) {
+            return new LogReplicaStore(loop, allocator, disk, SEGMENT_BYTES);
+        }
+    }
+
+    @Override
+    StoreFixture.StoreType getStoreType() {
+        return new LogStoreType();
+    }
+}
