@@ -1,0 +1,188 @@
+package io.leasefs.benchmarks.feed;
+
+import com.google.common.base.Throwables;
+import io.leasefs.benchmarks.measurement.WaitRecorder;
+import io.leasefs.benchmarks.store.FeedStore.Client;
+import io.leasefs.benchmarks.store.FeedStore.Writer;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One recorder, confined to its event loop. It has one flush outstanding, on every store alike. The schedule does not
+ * depend on completions: after a stall the overdue flushes follow back to back, each timed from when it was due.
+ */
+final class Feed {
+    private final EventLoop loop;
+    private final Client client;
+    private final Workload workload;
+    private final int index;
+    private final int flushSizeBytes;
+    private final WaitRecorder recorder;
+    private final List<FeedFile> files;
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    private long originNanos;
+    private long dueNanos;
+    private int fileIndex;
+    private int requestedFileCount;
+    private boolean stopped;
+    private @Nullable String failure;
+
+    Feed(EventLoop loop, Client client, Workload workload, int index, String directory, WaitRecorder recorder) {
+        this.loop = loop;
+        this.client = client;
+        this.workload = workload;
+        this.index = index;
+        this.recorder = recorder;
+        flushSizeBytes = workload.getFlushSizeBytes(index);
+        dueNanos = workload.getFirstDueNanos(index);
+        files = IntStream.rangeClosed(0, workload.rollOverTimes().size())
+                .mapToObj(number -> new FeedFile(directory + "/feed-" + index + "." + number))
+                .toList();
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    List<FeedFile> getFiles() {
+        return files;
+    }
+
+    /** Creates and prefills the first file. */
+    CompletableFuture<?> prepareFile(long chunkSizeBytes) {
+        int prefillBytes = workload.getPrefillBytes(index, chunkSizeBytes);
+        CompletableFuture<Writer> created = createFile(0);
+        return prefillBytes == 0 ? created : created.thenCompose(_ -> flushBytes(files.getFirst(), prefillBytes));
+    }
+
+    /** Records until the workload's end. The future completes once the files are closed, or the feed has failed. */
+    CompletableFuture<?> startRecording(long originNanos) {
+        this.originNanos = originNanos;
+        scheduleFlush();
+        return finished;
+    }
+
+    /** Ends the feed. Each flush that has not completed is recorded as having waited until now. */
+    Result stopRecording() {
+        stopped = true;
+        long incompleteFlushCount = 0;
+        for (;
+                dueNanos < workload.duration().toNanos();
+                dueNanos += workload.flushInterval().toNanos()) {
+            recorder.recordFlush(dueNanos, Math.max(dueNanos, getElapsedNanos()));
+            incompleteFlushCount += dueNanos >= 0 ? 1 : 0;
+        }
+        if (!finished.isDone()) {
+            failure = files.get(fileIndex).path + ": a call was still outstanding after --drain-timeout";
+        }
+        for (FeedFile file : files) {
+            file.created.cancel(false);
+            file.closed.cancel(false);
+        }
+        return new Result(incompleteFlushCount, failure);
+    }
+
+    record Result(long incompleteFlushCount, @Nullable String failure) {}
+
+    private void scheduleFlush() {
+        if (dueNanos < workload.duration().toNanos()) {
+            loop.schedule(Math.max(0, dueNanos - getElapsedNanos()), this::startFlush);
+            return;
+        }
+        List<FeedFile> requestedFiles = files.subList(0, requestedFileCount);
+        requestedFiles.subList(fileIndex, requestedFileCount).forEach(this::closeFile);
+        CompletableFuture.allOf(requestedFiles.stream().map(file -> file.closed).toArray(CompletableFuture[]::new))
+                .thenRun(() -> finished.complete(true));
+    }
+
+    private void startFlush() {
+        if (stopped) {
+            return;
+        }
+        CompletableFuture<?> flush = isRollOverDue(dueNanos)
+                ? switchFile().thenCompose(_ -> flushBytes(files.get(fileIndex), flushSizeBytes))
+                : flushBytes(files.get(fileIndex), flushSizeBytes);
+        flush.whenComplete((_, error) -> completeFlush(error));
+    }
+
+    private void completeFlush(@Nullable Throwable error) {
+        if (error != null) {
+            failFeed(files.get(fileIndex), error);
+        }
+        if (stopped) {
+            return;
+        }
+        recorder.recordFlush(dueNanos, Math.max(dueNanos, getElapsedNanos()));
+        if (dueNanos >= 0 && workload.isFollowed(index)) {
+            FeedFile file = files.get(fileIndex);
+            file.acknowledgementNanosByOffset.put(file.acknowledgedLength, System.nanoTime());
+        }
+        if (workload.openAheadTime().isPositive()
+                && isRollOverDue(dueNanos + workload.openAheadTime().toNanos())) {
+            createFile(fileIndex + 1);
+        }
+        dueNanos += workload.flushInterval().toNanos();
+        scheduleFlush();
+    }
+
+    private boolean isRollOverDue(long timeNanos) {
+        return fileIndex < workload.rollOverTimes().size()
+                && timeNanos >= workload.rollOverTimes().get(fileIndex).toNanos();
+    }
+
+    private CompletableFuture<Writer> switchFile() {
+        FeedFile previous = files.get(fileIndex++);
+        closeFile(previous);
+        return workload.openAheadTime().isPositive()
+                ? createFile(fileIndex)
+                : previous.closed.thenCompose(_ -> createFile(fileIndex));
+    }
+
+    /** Creates a file, unless it has been requested already. */
+    private CompletableFuture<Writer> createFile(int number) {
+        FeedFile file = files.get(number);
+        if (number == requestedFileCount) {
+            requestedFileCount++;
+            client.createFile(file.path).whenComplete((writer, error) -> {
+                if (error == null) {
+                    file.created.complete(writer);
+                } else {
+                    failFeed(file, error);
+                    file.created.completeExceptionally(error);
+                }
+            });
+        }
+        return file.created;
+    }
+
+    private CompletableFuture<?> flushBytes(FeedFile file, int lengthBytes) {
+        long endOffset = file.sentLength + lengthBytes;
+        file.sentLength = endOffset;
+        return file.created.resultNow().appendAndFlush(lengthBytes).thenRun(() -> file.acknowledgedLength = endOffset);
+    }
+
+    private void closeFile(FeedFile file) {
+        file.created.thenCompose(Writer::closeFile).whenComplete((_, error) -> {
+            if (error == null) {
+                file.closed.complete(true);
+            } else {
+                failFeed(file, error);
+            }
+        });
+    }
+
+    private void failFeed(FeedFile file, Throwable error) {
+        if (!stopped) {
+            stopped = true;
+            failure = file.path + ": " + Throwables.getRootCause(error);
+            finished.complete(false);
+        }
+    }
+
+    private long getElapsedNanos() {
+        return loop.getNanoTime() - originNanos;
+    }
+}

@@ -1,0 +1,271 @@
+package io.leasefs.benchmarks.feed;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import io.leasefs.benchmarks.fault.Fault;
+import io.leasefs.benchmarks.measurement.ProcessMonitor;
+import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
+import io.leasefs.benchmarks.measurement.WaitRecorder;
+import io.leasefs.benchmarks.measurement.WaitSummary;
+import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** One run: prefill, warm-up, measurement under faults, drain, and read-back. */
+public final class FeedBenchmark {
+    private static final int BULK_CONCURRENCY = 16;
+    private static final int MAX_REPORTED_ERROR_COUNT = 10;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+    private static final ThreadFactory THREAD_FACTORY =
+            Thread.ofPlatform().name("benchmark-", 0).daemon().factory();
+
+    /** Lists the local server processes. It is asked at the start, and again after each fault. */
+    @FunctionalInterface
+    public interface ServerProcesses {
+        List<Long> listPids() throws IOException, InterruptedException;
+    }
+
+    private record ReadBack(long lengthBytes, OptionalLong chunkCount) {}
+
+    private final FeedStore store;
+    private final Workload workload;
+    private final List<Fault> faults;
+    private final ServerProcesses serverProcesses;
+    private final WaitRecorder recorder;
+    private final List<Feed> feeds = new ArrayList<>();
+    private final List<String> errors = new ArrayList<>();
+    private final ExecutorService bulkExecutor = Executors.newFixedThreadPool(BULK_CONCURRENCY, THREAD_FACTORY);
+    private final ExecutorService backgroundExecutor = Executors.newCachedThreadPool(THREAD_FACTORY);
+
+    private FeedBenchmark(
+            FeedStore store,
+            Workload workload,
+            List<Fault> faults,
+            ServerProcesses serverProcesses,
+            WaitRecorder recorder) {
+        this.store = store;
+        this.workload = workload;
+        this.faults = faults;
+        this.serverProcesses = serverProcesses;
+        this.recorder = recorder;
+    }
+
+    /**
+     * Runs in a new directory of {@code store}, prints progress to stderr, and closes the store. The directory is
+     * deleted if the run passes, and kept as evidence otherwise.
+     */
+    public static FeedReport runBenchmark(
+            FeedStore store,
+            Workload workload,
+            List<Fault> faults,
+            ServerProcesses serverProcesses,
+            WaitRecorder recorder)
+            throws IOException, InterruptedException {
+        FeedBenchmark benchmark = new FeedBenchmark(store, workload, faults, serverProcesses, recorder);
+        String directory = "/bench-" + UUID.randomUUID();
+        try (EventLoopPool loops = new EventLoopPool("feeds", workload.threadCount());
+                store) {
+            benchmark.prepareFeeds(loops.getLoops(), directory);
+            FeedReport report = benchmark.measureFeeds();
+            if (report.passed()) {
+                store.deleteDirectory(directory);
+            }
+            return report;
+        } finally {
+            benchmark.bulkExecutor.shutdownNow();
+            benchmark.backgroundExecutor.shutdownNow();
+        }
+    }
+
+    private void prepareFeeds(List<EventLoop> loops, String directory) throws IOException, InterruptedException {
+        store.createDirectory(directory);
+        List<FeedStore.Client> clients = new ArrayList<>();
+        for (int index = 0; index < workload.feedCount(); index++) {
+            int clientIndex = index % workload.clientCount();
+            EventLoop loop = loops.get(clientIndex % loops.size());
+            if (clientIndex == clients.size()) {
+                clients.add(store.openClient(loop));
+            }
+            feeds.add(new Feed(loop, clients.get(clientIndex), workload, index, directory, recorder));
+        }
+        long chunkSizeBytes = store.probeChunkSize(directory + "/probe");
+        long prefillBytes = IntStream.range(0, feeds.size())
+                .mapToLong(index -> workload.getPrefillBytes(index, chunkSizeBytes))
+                .sum();
+        System.err.println("Creating %d files and prefilling %d MiB".formatted(feeds.size(), prefillBytes >> 20));
+        List<Future<?>> preparations = new ArrayList<>();
+        for (Feed feed : feeds) {
+            preparations.add(bulkExecutor.submit(() ->
+                    callOnLoop(feed, () -> feed.prepareFile(chunkSizeBytes)).get()));
+        }
+        for (Future<?> preparation : preparations) {
+            if (waitForResult("preparing the files", CALL_TIMEOUT, preparation).isEmpty()) {
+                throw new IOException(errors.getLast());
+            }
+        }
+    }
+
+    private FeedReport measureFeeds() throws IOException, InterruptedException {
+        List<Long> serverPids = serverProcesses.listPids();
+        List<Future<Histogram>> followers = IntStream.range(0, feeds.size())
+                .filter(workload::isFollowed)
+                .mapToObj(index -> backgroundExecutor.submit(() -> FeedReader.followFeed(store, feeds.get(index))))
+                .toList();
+        System.err.println("Recording %d feeds: %d s of warm-up, then %d s measured"
+                .formatted(
+                        feeds.size(),
+                        workload.warmUpTime().toSeconds(),
+                        workload.duration().toSeconds()));
+        long originNanos = System.nanoTime() + workload.warmUpTime().toNanos();
+        CompletableFuture<Void> allFinished = CompletableFuture.allOf(feeds.stream()
+                .map(feed -> callOnLoop(feed, () -> feed.startRecording(originNanos)))
+                .toArray(CompletableFuture[]::new));
+
+        sleepUntil(originNanos);
+        ProcessMonitor servers = new ProcessMonitor(serverPids);
+        ProcessMonitor client =
+                new ProcessMonitor(List.of(ProcessHandle.current().pid()));
+        List<Future<Fault>> injections = faults.stream()
+                .map(fault -> backgroundExecutor.submit(() -> injectFault(fault, originNanos, servers)))
+                .toList();
+        long endNanos = originNanos + workload.duration().toNanos();
+        while (System.nanoTime() - endNanos < 0) {
+            NANOSECONDS.sleep(Math.min(SAMPLE_INTERVAL.toNanos(), endNanos - System.nanoTime()));
+            servers.takeSample();
+            client.takeSample();
+        }
+        // Only completed flushes have cost CPU time; under overload there are fewer of them than were due.
+        long completedFlushCount = recorder.summarizeTotal().count();
+        Usage serverUsage = servers.getUsage(completedFlushCount);
+        Usage clientUsage = client.getUsage(completedFlushCount);
+
+        waitForResult("draining the feeds", workload.drainTimeout(), allFinished);
+        List<Feed.Result> results = stopFeeds();
+        for (Future<Fault> injection : injections) {
+            waitForResult("injecting a fault", CALL_TIMEOUT, injection);
+        }
+        Histogram followLatencies = new Histogram(3);
+        long followDeadlineNanos = System.nanoTime() + workload.drainTimeout().toNanos();
+        for (Future<Histogram> follower : followers) {
+            Duration timeout = Duration.ofNanos(followDeadlineNanos - System.nanoTime());
+            waitForResult("following a feed", timeout, follower).ifPresent(followLatencies::add);
+        }
+        return createReport(
+                results, readFilesBack(), WaitSummary.fromHistogram(followLatencies), serverUsage, clientUsage);
+    }
+
+    private Fault injectFault(Fault fault, long originNanos, ProcessMonitor servers)
+            throws IOException, InterruptedException {
+        sleepUntil(originNanos + fault.startTime().toNanos());
+        System.err.println("Fault at %d s: %s".formatted(fault.startTime().toSeconds(), fault.name()));
+        fault.action().injectFault();
+        servers.addProcesses(serverProcesses.listPids());
+        return fault;
+    }
+
+    private List<Feed.Result> stopFeeds() {
+        List<Feed.Result> results = feeds.stream()
+                .map(feed -> CompletableFuture.supplyAsync(feed::stopRecording, feed.getLoop())
+                        .join())
+                .toList();
+        results.stream().map(Feed.Result::failure).filter(Objects::nonNull).forEach(errors::add);
+        return results;
+    }
+
+    /** Returns one element per created file, which is empty if the file failed its verification. */
+    private List<Optional<ReadBack>> readFilesBack() throws InterruptedException {
+        System.err.println("Reading every byte back");
+        List<Future<ReadBack>> reads = feeds.stream()
+                .flatMap(feed -> feed.getFiles().stream())
+                .filter(FeedFile::isCreated)
+                .<Callable<ReadBack>>map(
+                        file -> () -> new ReadBack(FeedReader.verifyFile(store, file), store.getChunkCount(file.path)))
+                .map(bulkExecutor::submit)
+                .toList();
+        List<Optional<ReadBack>> readBacks = new ArrayList<>();
+        for (Future<ReadBack> read : reads) {
+            readBacks.add(waitForResult("reading back", CALL_TIMEOUT, read));
+        }
+        return readBacks;
+    }
+
+    private FeedReport createReport(
+            List<Feed.Result> results,
+            List<Optional<ReadBack>> readBacks,
+            WaitSummary followLatency,
+            Usage servers,
+            Usage client) {
+        List<ReadBack> verified = readBacks.stream().flatMap(Optional::stream).toList();
+        long chunkCount = verified.stream()
+                .flatMapToLong(file -> file.chunkCount().stream())
+                .sum();
+        long bytesPerInterval = IntStream.range(0, feeds.size())
+                .mapToLong(workload::getFlushSizeBytes)
+                .sum();
+        return new FeedReport(
+                errors.isEmpty(),
+                feeds.size(),
+                workload.duration().toMillis() / 1e3,
+                bytesPerInterval * 1e9 / workload.flushInterval().toNanos(),
+                recorder.summarizeTotal(),
+                faults.stream()
+                        .map(fault -> new FeedReport.FaultResult(
+                                fault.name(),
+                                fault.startTime().toMillis() / 1e3,
+                                recorder.summarizeFault(fault.startTime())))
+                        .toList(),
+                followLatency,
+                (int) results.stream()
+                        .filter(result -> result.failure() != null)
+                        .count(),
+                results.stream().mapToLong(Feed.Result::incompleteFlushCount).sum(),
+                verified.stream().mapToLong(ReadBack::lengthBytes).sum(),
+                readBacks.size() - verified.size(),
+                chunkCount == 0 ? null : (double) chunkCount / feeds.size(),
+                servers,
+                client,
+                errors.stream().limit(MAX_REPORTED_ERROR_COUNT).toList());
+    }
+
+    /** Returns the result of {@code future}, or adds an error and returns empty. */
+    private <T> Optional<T> waitForResult(String activity, Duration timeout, Future<T> future)
+            throws InterruptedException {
+        try {
+            return Optional.ofNullable(future.get(timeout.toNanos(), NANOSECONDS));
+        } catch (ExecutionException e) {
+            errors.add(activity + ": " + Throwables.getRootCause(e));
+        } catch (TimeoutException _) {
+            errors.add(activity + ": timed out");
+        }
+        return Optional.empty();
+    }
+
+    private static CompletableFuture<Feed> callOnLoop(Feed feed, Supplier<CompletableFuture<?>> call) {
+        return CompletableFuture.supplyAsync(call, feed.getLoop()).thenCompose(future -> future.thenApply(_ -> feed));
+    }
+
+    private static void sleepUntil(long nanoTime) throws InterruptedException {
+        NANOSECONDS.sleep(nanoTime - System.nanoTime());
+    }
+}

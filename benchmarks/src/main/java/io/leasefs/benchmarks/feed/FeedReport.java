@@ -1,0 +1,80 @@
+package io.leasefs.benchmarks.feed;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
+import io.leasefs.benchmarks.measurement.WaitSummary;
+import java.io.IOException;
+import java.util.Formatter;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a run. The JSON field names are the component names in snake case.
+ *
+ * @param passed whether every stream, fault command, follower and read-back succeeded
+ * @param incompleteFlushCount flushes that failed or never completed; {@code flushWait} includes them
+ * @param chunksPerFeed chunks issued per feed, reserved ones included, or null if the store does not report them
+ * @param errors the first errors of the run
+ */
+public record FeedReport(
+        boolean passed,
+        int feedCount,
+        double durationSeconds,
+        double offeredBytesPerSecond,
+        WaitSummary flushWait,
+        List<FaultResult> faults,
+        WaitSummary followLatency,
+        int failedStreamCount,
+        long incompleteFlushCount,
+        long verifiedBytes,
+        int failedVerificationCount,
+        @Nullable Double chunksPerFeed,
+        Usage servers,
+        Usage client,
+        List<String> errors) {
+
+    /** The waits from the start of a fault to the start of the next. */
+    public record FaultResult(String name, double startSeconds, WaitSummary flushWait) {}
+
+    public String formatJson() throws IOException {
+        return new ObjectMapper()
+                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .writeValueAsString(this);
+    }
+
+    public String formatText() {
+        Formatter output = new Formatter(Locale.ROOT);
+        output.format("%d feeds for %.0f s, %.1f MB/s%n", feedCount, durationSeconds, offeredBytesPerSecond / 1e6);
+        output.format("%-36s %9s %9s %9s %9s %9s%n", "wait in ms", "flushes", "p50", "p99", "p99.9", "worst");
+        appendRow(output, "whole run", flushWait);
+        faults.forEach(fault ->
+                appendRow(output, "%s at %.0f s".formatted(fault.name(), fault.startSeconds()), fault.flushWait()));
+        if (followLatency.count() > 0) {
+            appendRow(output, "acknowledged to seen by a follower", followLatency);
+        }
+        output.format("failed streams: %d, incomplete flushes: %d%n", failedStreamCount, incompleteFlushCount);
+        output.format("read back: %d bytes correct, %d files failed%n", verifiedBytes, failedVerificationCount);
+        if (chunksPerFeed != null) {
+            output.format("chunks per feed: %.2f%n", chunksPerFeed);
+        }
+        appendUsage(output, "servers", servers);
+        appendUsage(output, "client", client);
+        return output.toString().stripTrailing();
+    }
+
+    private static void appendRow(Formatter output, String label, WaitSummary waits) {
+        output.format(
+                "%-36s %9d %9.1f %9.1f %9.1f %9.1f%n",
+                label, waits.count(), waits.p50Millis(), waits.p99Millis(), waits.p999Millis(), waits.maxMillis());
+    }
+
+    private static void appendUsage(Formatter output, String label, Usage usage) {
+        if (usage.processCount() > 0) {
+            output.format(
+                    "%s: %.3f ms of CPU per flush, %d MiB resident at the peak%n",
+                    label, usage.cpuMillisPerFlush(), usage.peakResidentBytes() >> 20);
+        }
+    }
+}

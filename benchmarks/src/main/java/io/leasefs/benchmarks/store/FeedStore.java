@@ -1,0 +1,45 @@
+package io.leasefs.benchmarks.store;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** The file system under test. Only {@link Client} and {@link Writer} are non-blocking. */
+public interface FeedStore extends AutoCloseable {
+    /** Opens a client with its own session and connections, whose futures complete on {@code loop}. */
+    Client openClient(EventLoop loop) throws IOException;
+
+    /** Creates an empty file, and returns the size at which its writer would move to the next chunk or block. */
+    long probeChunkSize(String path) throws IOException;
+
+    void createDirectory(String path) throws IOException;
+
+    void deleteDirectory(String path) throws IOException;
+
+    InputStream openFile(String path) throws IOException;
+
+    /** Returns a stream that waits for further flushes, and ends once {@code closed} is done or the file is closed. */
+    InputStream followFile(String path, CompletableFuture<?> closed) throws IOException;
+
+    /** Returns the number of chunks that the file has used, if the store reports it. */
+    OptionalLong getChunkCount(String path) throws IOException;
+
+    @Override
+    void close() throws IOException;
+
+    /** Confined to its event loop. */
+    interface Client {
+        /** Creates a file, and prepares it for flushes as far as the store allows. */
+        CompletableFuture<Writer> createFile(String path);
+    }
+
+    /** Confined to its client's event loop. At most one call is outstanding. */
+    interface Writer {
+        /** Appends the next {@code lengthBytes} bytes of the file's {@link FeedData}, and makes them durable. */
+        CompletableFuture<?> appendAndFlush(int lengthBytes);
+
+        CompletableFuture<?> closeFile();
+    }
+}

@@ -1,0 +1,130 @@
+package io.leasefs.benchmarks.store;
+
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.SocketNetwork;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * LeaseFS through its own clients. Each writing client runs on the loop of its feeds, so a flush needs no thread hop.
+ * Reads use a separate client, so they cannot be served from a writer's memory.
+ */
+public final class LeaseFsStore implements FeedStore {
+    private static final int WRITE_BUFFER_BYTES = 256 << 10;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClientConfig config;
+    private final LeaseFsClient readingClient;
+    private final List<AsyncClient> writingClients = new ArrayList<>();
+    private final List<SocketNetwork> networks = new ArrayList<>();
+
+    /** A write holds its buffer only while the client pushes back, so few buffers serve all feeds. */
+    private final ConcurrentLinkedDeque<byte[]> freeBuffers = new ConcurrentLinkedDeque<>();
+
+    public LeaseFsStore(ClientConfig config) {
+        this.config = config;
+        readingClient = LeaseFsClient.connect(config);
+    }
+
+    @Override
+    public Client openClient(EventLoop loop) {
+        networks.add(new SocketNetwork(config.clusterId()));
+        AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
+        writingClients.add(client);
+        return path -> client.createFile(path)
+                .thenCompose(writer -> writer.reserveChunks().thenApply(_ -> new LeaseFsWriter(writer, path)));
+    }
+
+    @Override
+    public long probeChunkSize(String path) throws IOException {
+        readingClient.createFile(path).close();
+        return readingClient.getStatus(path).chunkSizeBytes();
+    }
+
+    @Override
+    public void createDirectory(String path) throws IOException {
+        readingClient.createDirectory(path, false);
+    }
+
+    @Override
+    public void deleteDirectory(String path) throws IOException {
+        readingClient.deletePath(path, true);
+    }
+
+    @Override
+    public InputStream openFile(String path) throws IOException {
+        return readingClient.openFile(path);
+    }
+
+    @Override
+    public InputStream followFile(String path, CompletableFuture<?> closed) throws IOException {
+        LeaseFsInputStream input = readingClient.openFile(path);
+        input.setFollowing(true);
+        return input;
+    }
+
+    @Override
+    public OptionalLong getChunkCount(String path) throws IOException {
+        return OptionalLong.of(readingClient.getStatus(path).chunkCount());
+    }
+
+    @Override
+    public void close() throws IOException {
+        CompletableFuture.allOf(writingClients.stream().map(AsyncClient::close).toArray(CompletableFuture[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+        networks.forEach(SocketNetwork::close);
+        readingClient.close();
+    }
+
+    private final class LeaseFsWriter implements Writer {
+        private final AsyncWriter writer;
+        private final FeedData data;
+
+        LeaseFsWriter(AsyncWriter writer, String path) {
+            this.writer = writer;
+            data = new FeedData(path);
+        }
+
+        @Override
+        public CompletableFuture<?> appendAndFlush(int lengthBytes) {
+            byte[] pooledBuffer = freeBuffers.pollFirst();
+            byte[] buffer = pooledBuffer == null ? new byte[WRITE_BUFFER_BYTES] : pooledBuffer;
+            return writeAndFlush(buffer, lengthBytes);
+        }
+
+        private CompletableFuture<Long> writeAndFlush(byte[] buffer, int lengthBytes) {
+            for (int remaining = lengthBytes; remaining > 0; ) {
+                int count = Math.min(remaining, buffer.length);
+                data.fillBuffer(writer.getPosition(), buffer, count);
+                CompletableFuture<Void> write = writer.write(ByteBuffer.wrap(buffer, 0, count));
+                remaining -= count;
+                if (write.state() != CompletableFuture.State.SUCCESS) {
+                    int unwrittenBytes = remaining;
+                    return write.thenCompose(_ -> writeAndFlush(buffer, unwrittenBytes));
+                }
+            }
+            freeBuffers.addFirst(buffer);
+            return writer.flush();
+        }
+
+        @Override
+        public CompletableFuture<?> closeFile() {
+            return writer.close();
+        }
+    }
+}
