@@ -1,0 +1,25 @@
+# Black-box runs
+
+Every run of `bin/fault-test local` outside the test suite, failed ones too. All were real processes on loopback, on one
+32-core machine with one virtual disk, at a load average of up to 87 from other work. None tested power loss. The runs
+preceded the commit of the harness and the launcher; run 1 and 2 used the servers of 1de7e48, runs 3 and 4 those of
+cd7fd8d, and the later ones those of a3f9445.
+
+| Run | Options | Faults | Operations | Result |
+|---|---|---|---|---|
+| 1 | `--seed 1 --duration 10s --max-fault-duration 4s` | 17 | 32,998 | no violation |
+| 2 | `--seed 2 --duration 3m --metadata-servers 5 --concurrent-faults 3` | 46 | 22,053 | no violation |
+| 3 | `--seed 3 --duration 3m --concurrent-faults 3 --clients 6` | 40 | not checked | **failed**: no leader for 2 minutes, see below |
+| 4 | `--seed 4 --duration 5m --concurrent-faults 2 --max-fault-duration 3s`, faults A | 124 | 87,048 | no violation |
+| 5 | as run 3, with the corrected fault | 45 | 37,140 | no violation |
+| 6 | `--seed 5 --duration 4m --metadata-servers 5 --concurrent-faults 2 --max-fault-duration 12s` | 39 | 37,270 | no violation |
+
+Faults A: `kill-leader`, the four chunk server faults, `block-random-links`, `isolate-client`, `partition-halves`.
+
+## Run 3: a mistake in the harness
+
+`kill-metadata-servers` restarted all three servers, and returned when they answered status requests. 21 ms later
+`wipe-metadata-server` killed one of them and waited for a leader. The other two had not yet heard from it, so their
+vote gates stayed closed, and their status named the missing server. That is the documented cost of the gate with three
+servers, and no violation. The fault now first waits until every server has caught up, and fails if one does not. No
+limit, workload or check changed.

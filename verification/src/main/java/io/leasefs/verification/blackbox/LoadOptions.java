@@ -1,0 +1,52 @@
+package io.leasefs.verification.blackbox;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.verification.blackbox.fault.Fault;
+import io.leasefs.verification.blackbox.fault.FaultSchedule;
+import io.leasefs.verification.blackbox.history.History;
+import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.Request;
+import io.leasefs.verification.blackbox.history.Response;
+import io.leasefs.verification.blackbox.workload.ClientFactory;
+import io.leasefs.verification.blackbox.workload.Load;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that {@code local} and {@code load} share, and the phase that they describe. */
+final class LoadOptions {
+    @Option(names = "--seed", paramLabel = "N", description = "Seeds the operations and the faults. Default: 1.")
+    int seed = 1;
+
+    @Option(names = "--duration", paramLabel = "TIME", description = "The least time under load. Default: 60s.")
+    Duration duration = Duration.ofSeconds(60);
+
+    @Option(names = "--clients", paramLabel = "N", description = "Independent clients. Default: 4.")
+    int clientCount = 4;
+
+    @Option(names = "--concurrent-faults", paramLabel = "N", description = "How many faults may overlap. Default: 1.")
+    int faultConcurrency = 1;
+
+    void checkOptions(Path historyFile) {
+        checkArgument(clientCount > 0, "--clients must be positive, got %s", clientCount);
+        checkArgument(faultConcurrency > 0, "--concurrent-faults must be positive, got %s", faultConcurrency);
+        checkArgument(!Files.exists(historyFile), "--history %s exists already", historyFile);
+    }
+
+    /** Runs the load until every fault has been undone. */
+    void recordHistory(Path historyFile, ClientFactory clientFactory, List<Fault> faults)
+            throws IOException, InterruptedException {
+        try (History history = new History(historyFile);
+                Load _ = Load.startLoad(history, clientFactory, clientCount, seed)) {
+            new FaultSchedule(faults, seed, duration).injectFaults(faultConcurrency, step -> {
+                var invocation = history.recordInvocation("faults", Request.forScope(OperationType.FAULT, step));
+                history.recordCompletion(invocation, Response.OK);
+                System.err.printf("%8.3f s  %s%n", invocation.invokeNanos() / 1e9, step);
+            });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.leasefs.verification.blackbox;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.verification.blackbox.fault.FaultType;
+import io.leasefs.verification.blackbox.fault.LocalFaults;
+import io.leasefs.verification.blackbox.fault.ProxiedCluster;
+import io.leasefs.verification.blackbox.workload.ClientFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "local",
+        description = "Run the load on a temporary cluster under the built-in faults, then verify and check.")
+final class LocalCommand extends HistoryCommand {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Small chunks and short timeouts make chunk switches, lease expiry and repair frequent. */
+    private static final ClusterSettings SETTINGS = ClusterSettings.DEFAULT
+            .withChunkSizeBytes(256 << 10)
+            .withLeaseTimeout(Duration.ofSeconds(4))
+            .withDeadServerTimeout(Duration.ofSeconds(6));
+
+    @Mixin
+    LoadOptions loadOptions = new LoadOptions();
+
+    @Option(names = "--metadata-servers", paramLabel = "N", description = "3 or 5. Default: 3.")
+    int metadataServerCount = 3;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "FAULT",
+            split = ",",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    List<FaultType> faultTypes = List.of(FaultType.values());
+
+    @Option(names = "--max-fault-duration", paramLabel = "TIME", description = "Default: 8s.")
+    Duration maxFaultDuration = Duration.ofSeconds(8);
+
+    @Override
+    protected void runCommand() throws IOException, InterruptedException {
+        try {
+            loadOptions.checkOptions(historyFile);
+            checkArgument(
+                    metadataServerCount == 3 || metadataServerCount == 5,
+                    "--metadata-servers must be 3 or 5, got %s",
+                    metadataServerCount);
+        } catch (IllegalArgumentException e) {
+            throw createUsageError(String.valueOf(e.getMessage()));
+        }
+        Path parentDirectory = historyFile.toAbsolutePath().resolveSibling(".").normalize();
+        ClusterSettings settings = SETTINGS.withMetadataServerCount(metadataServerCount);
+        try (ProxiedCluster cluster = new ProxiedCluster(parentDirectory, settings, loadOptions.clientCount)) {
+            try {
+                testCluster(cluster);
+            } catch (IOException e) {
+                System.err.println("The logs of the nodes are in " + saveLogs(cluster.getCluster()));
+                throw e;
+            }
+        }
+    }
+
+    private void testCluster(ProxiedCluster cluster) throws IOException, InterruptedException {
+        cluster.getCluster().start();
+        ClientFactory clientFactory = new ClientFactory(
+                ClientConfig.load(cluster.getCluster().getClientConfigFile()), cluster::resolveAddress);
+        LocalFaults faults = new LocalFaults(cluster, maxFaultDuration);
+        loadOptions.recordHistory(
+                historyFile,
+                clientFactory,
+                faultTypes.stream().map(faults::createFault).toList());
+        recordFinalState(clientFactory, RECOVERY_TIMEOUT);
+        checkHistory();
+        faults.checkAllRunning();
+    }
+
+    private Path saveLogs(LocalCluster cluster) throws IOException {
+        Path directory = Files.createDirectories(Path.of(historyFile + ".logs"));
+        for (LocalNode node : cluster.getNodes()) {
+            if (Files.exists(node.getLogFile())) {
+                Files.copy(
+                        node.getLogFile(),
+                        directory.resolve(node.getName() + ".log"),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        Files.writeString(
+                directory.resolve("status.txt"), cluster.surveyMetadataServers().toString());
+        return directory;
+    }
+}

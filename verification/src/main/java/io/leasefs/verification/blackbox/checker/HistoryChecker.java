@@ -1,0 +1,79 @@
+package io.leasefs.verification.blackbox.checker;
+
+import io.leasefs.verification.blackbox.checker.Violation.Kind;
+import io.leasefs.verification.blackbox.history.Operation;
+import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.OperationType.Category;
+import io.leasefs.verification.blackbox.history.Response.Entry;
+import io.leasefs.verification.blackbox.history.Response.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Checks a whole history. Linearizability is compositional, so each scope is checked by itself. */
+public final class HistoryChecker {
+    private HistoryChecker() {}
+
+    /**
+     * Returns the violations in {@code history}.
+     *
+     * @param minimumSuccessCount how often each type of operation must have succeeded
+     */
+    public static List<Violation> findViolations(List<Operation> history, int minimumSuccessCount) {
+        List<Violation> violations = new ArrayList<>();
+        groupByScope(history, Category.NAMESPACE).forEach((scope, operations) -> {
+            new NamespaceChecker(operations).findViolation(scope).ifPresent(violations::add);
+            if (countOperations(operations, OperationType.FINAL_TREE, Outcome.OK) == 0) {
+                violations.add(new Violation(Kind.NOT_RECOVERED, scope, "FINAL_TREE did not succeed", List.of()));
+            }
+        });
+        groupByScope(history, Category.FILE)
+                .forEach((scope, operations) -> violations.addAll(new FileChecker(scope, operations).findViolations()));
+        checkFileIds(history, violations);
+        for (OperationType type : OperationType.values()) {
+            long successCount = countOperations(history, type, Outcome.OK);
+            if (type != OperationType.FAULT && successCount < minimumSuccessCount) {
+                String message = "%s succeeded %d times, expected at least %d"
+                        .formatted(type, successCount, minimumSuccessCount);
+                violations.add(new Violation(Kind.TOO_FEW_SUCCESSES, "", message, List.of()));
+            }
+        }
+        return violations;
+    }
+
+    public static long countOperations(List<Operation> history, OperationType type, Outcome outcome) {
+        return history.stream()
+                .filter(operation -> operation.hasType(type) && operation.hasOutcome(outcome))
+                .count();
+    }
+
+    /** Groups the operations of {@code category} by scope, in ascending scope order. */
+    public static Map<String, List<Operation>> groupByScope(List<Operation> history, Category category) {
+        return history.stream()
+                .filter(operation -> operation.request().type().getCategory() == category)
+                .collect(Collectors.groupingBy(
+                        operation -> operation.request().scope(), TreeMap::new, Collectors.toList()));
+    }
+
+    private static void checkFileIds(List<Operation> history, List<Violation> violations) {
+        Map<Long, Operation> creationsByFileId = new HashMap<>();
+        for (Operation operation : history) {
+            if (!operation.hasType(OperationType.CREATE) && !operation.hasType(OperationType.CREATE_OVERWRITE)) {
+                continue;
+            }
+            for (Entry entry : operation.response().entries()) {
+                Operation earlier = creationsByFileId.put(entry.inodeId(), operation);
+                if (earlier != null) {
+                    violations.add(new Violation(
+                            Kind.FILE_ID_REUSED,
+                            operation.request().scope(),
+                            "two creates returned file id " + entry.inodeId(),
+                            List.of(earlier, operation)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.leasefs.verification.blackbox.fault;
+
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.cluster.PortRange;
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A temporary local cluster in which all traffic between nodes and clients passes through a {@link LinkProxy}.
+ *
+ * <p>A node listens on the address that it advertises, so the redirection happens in name resolution. Nodes are
+ * configured with host names, and each JVM has its own hosts file: its own name is 127.0.0.1, and every other name is
+ * its source host at the proxy. Status probes go to 127.0.0.1 directly, so they work during a partition.
+ */
+public final class ProxiedCluster implements AutoCloseable {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
+
+    private final LocalCluster cluster;
+    private final LinkProxy proxy;
+
+    /** Creates the cluster below {@code parentDirectory}, and starts no node. */
+    public ProxiedCluster(Path parentDirectory, ClusterSettings settings, int clientCount) throws IOException {
+        cluster = LocalCluster.createTemporary(parentDirectory, settings);
+        try {
+            List<LocalNode> nodes = cluster.getNodes();
+            for (int index = 0; index < nodes.size(); index++) {
+                replaceAddresses(nodes.get(index).getConfigFile());
+                writeHostsFile(index);
+            }
+            replaceAddresses(cluster.getClientConfigFile());
+            proxy = new LinkProxy(
+                    nodes.stream().map(node -> parsePort(node.getAddress())).toList(), nodes.size() + clientCount);
+        } catch (IOException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    LinkProxy getProxy() {
+        return proxy;
+    }
+
+    /** Returns the proxy address at which a client reaches the node that advertises {@code address}. */
+    public String resolveAddress(int clientIndex, String address) {
+        return LinkProxy.getSourceHost(cluster.getNodes().size() + clientIndex) + ":" + parsePort(address);
+    }
+
+    ClusterStatus waitForLeaderStatus() throws IOException {
+        return cluster.getLeaderStatus();
+    }
+
+    LocalNode waitForLeader() throws IOException {
+        int port = parsePort(waitForLeaderStatus().getServer().getAddress());
+        return cluster.getMetadataServers().stream()
+                .filter(node -> parsePort(node.getAddress()) == port)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Waits until every metadata server has applied everything that the leader has applied now. */
+    void waitForCatchUp() throws IOException {
+        long targetIndex = waitForLeaderStatus().getServer().getAppliedIndex();
+        Deadline deadline = new Deadline(CATCH_UP_TIMEOUT);
+        for (LocalNode node : cluster.getMetadataServers()) {
+            while (findStatus(node)
+                            .map(status -> status.getServer().getAppliedIndex())
+                            .orElse(0L)
+                    < targetIndex) {
+                deadline.waitForNextPoll(node + " has not applied log index " + targetIndex);
+            }
+        }
+    }
+
+    private Optional<ClusterStatus> findStatus(LocalNode node) {
+        return cluster.surveyMetadataServers().getStatuses().stream()
+                .filter(status -> parsePort(status.getServer().getAddress()) == parsePort(node.getAddress()))
+                .findFirst();
+    }
+
+    private void replaceAddresses(Path configFile) throws IOException {
+        String text = Files.readString(configFile);
+        for (LocalNode node : cluster.getNodes()) {
+            text = text.replace(node.getAddress(), getHostName(node) + ":" + parsePort(node.getAddress()));
+        }
+        Files.writeString(configFile, text);
+    }
+
+    private void writeHostsFile(int nodeIndex) throws IOException {
+        LocalNode node = cluster.getNodes().get(nodeIndex);
+        List<String> lines = new ArrayList<>(List.of(PortRange.LOOPBACK_HOST + " localhost"));
+        for (LocalNode peer : cluster.getNodes()) {
+            String host = peer.equals(node) ? PortRange.LOOPBACK_HOST : LinkProxy.getSourceHost(nodeIndex);
+            lines.add(host + " " + getHostName(peer));
+        }
+        Path hostsFile = Files.write(node.getConfigFile().resolveSibling(node.getName() + ".hosts"), lines);
+        Files.writeString(node.getJvmOptionsFile(), "\"-Djdk.net.hosts.file=" + hostsFile + "\"\n");
+    }
+
+    private static String getHostName(LocalNode node) {
+        return node.getName() + ".localhost";
+    }
+
+    private static int parsePort(String address) {
+        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (cluster) {
+            proxy.close();
+        }
+    }
+}

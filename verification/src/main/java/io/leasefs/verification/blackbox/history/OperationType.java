@@ -1,0 +1,57 @@
+package io.leasefs.verification.blackbox.history;
+
+/** What a client asked for. The category selects the checker. */
+public enum OperationType {
+    MKDIR(Category.NAMESPACE),
+    MKDIR_WITH_PARENTS(Category.NAMESPACE),
+    CREATE(Category.NAMESPACE),
+    CREATE_OVERWRITE(Category.NAMESPACE),
+    RENAME(Category.NAMESPACE),
+    RENAME_OVERWRITE(Category.NAMESPACE),
+    DELETE(Category.NAMESPACE),
+    DELETE_RECURSIVE(Category.NAMESPACE),
+    STAT(Category.NAMESPACE),
+    LIST(Category.NAMESPACE),
+    OPEN_NEW(Category.FILE),
+    OPEN_APPEND(Category.FILE),
+    FLUSH(Category.FILE),
+    CLOSE(Category.FILE),
+    /** Returns once the lease that was held at the time of the call has ended and been recovered. */
+    RECOVER_LEASE(Category.FILE),
+    STAT_FILE(Category.FILE),
+    /** Opens a file and reads it from offset 0 to its visible length. */
+    READ(Category.FILE),
+    /** A follower's next record. The response holds everything that this follower has read so far. */
+    FOLLOW(Category.FILE),
+    /** A follower reached the end of a closed file. The operation starts when the follower opens the file. */
+    FOLLOW_TO_END(Category.FILE),
+    /** After the faults: waits until the file is closed, then reads it. */
+    FINAL_READ(Category.FILE),
+    /** After the faults: waits until every chunk of the file has three replicas. */
+    FINAL_REPLICATION(Category.FILE),
+    /** After the faults: lists a namespace scope recursively. */
+    FINAL_TREE(Category.NAMESPACE),
+    /** Recorded as evidence only. The scope is the description. */
+    FAULT(Category.FAULT);
+
+    /** The kind of scope that an operation acts on. */
+    public enum Category {
+        NAMESPACE,
+        FILE,
+        FAULT
+    }
+
+    private final Category category;
+
+    OperationType(Category category) {
+        this.category = category;
+    }
+
+    public Category getCategory() {
+        return category;
+    }
+
+    public boolean isNamespaceRead() {
+        return this == STAT || this == LIST || this == FINAL_TREE;
+    }
+}

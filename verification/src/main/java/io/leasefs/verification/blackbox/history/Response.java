@@ -1,0 +1,51 @@
+package io.leasefs.verification.blackbox.history;
+
+import java.util.List;
+
+/**
+ * What a client got back. Unused fields are empty, false or 0.
+ *
+ * @param error the error code's name if {@code REJECTED}, otherwise a description
+ * @param length the file length that the operation observed
+ * @param open whether the file was open for writing
+ * @param entries the inodes that a namespace operation observed or created
+ * @param segments the content that a read observed, from offset 0
+ */
+public record Response(
+        Outcome outcome, String error, long length, boolean open, List<Entry> entries, List<Segment> segments) {
+    public static final Response OK = ofLength(0, false);
+
+    /** How an operation ended. */
+    public enum Outcome {
+        OK,
+        /** A definite error that describes the state of the file system, such as NOT_FOUND. */
+        REJECTED,
+        /** A timeout, or any other error. The operation may take effect at any time after its invocation. */
+        UNKNOWN,
+        /** The client received bytes or a length that no writer produced. */
+        CORRUPT
+    }
+
+    /** An inode, with its path below the scope. */
+    public record Entry(String path, boolean directory, long inodeId) {}
+
+    /** A maximal range {@code [start, end)} of bytes from one writer. */
+    public record Segment(long writerId, long start, long end) {}
+
+    public static Response ofLength(long length, boolean open) {
+        return new Response(Outcome.OK, "", length, open, List.of(), List.of());
+    }
+
+    public static Response ofEntries(List<Entry> entries) {
+        return new Response(Outcome.OK, "", 0, false, List.copyOf(entries), List.of());
+    }
+
+    public static Response ofSegments(List<Segment> segments) {
+        long length = segments.isEmpty() ? 0 : segments.getLast().end();
+        return new Response(Outcome.OK, "", length, false, List.of(), List.copyOf(segments));
+    }
+
+    public static Response ofError(Outcome outcome, String error) {
+        return new Response(outcome, error, 0, false, List.of(), List.of());
+    }
+}

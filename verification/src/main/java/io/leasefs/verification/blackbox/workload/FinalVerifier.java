@@ -1,0 +1,124 @@
+package io.leasefs.verification.blackbox.workload;
+
+import static io.leasefs.verification.blackbox.workload.ClientProcess.waitForResult;
+
+import com.google.common.base.Throwables;
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.ListingPage;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.verification.blackbox.history.History;
+import io.leasefs.verification.blackbox.history.Operation;
+import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.OperationType.Category;
+import io.leasefs.verification.blackbox.history.Request;
+import io.leasefs.verification.blackbox.history.Response;
+import io.leasefs.verification.blackbox.history.Response.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+
+/** Records the state of every scope once the faults have ended. It only reads, so files must close by themselves. */
+public final class FinalVerifier {
+    private final AsyncClient client;
+    private final OperationRecorder recorder;
+    private final Deadline deadline;
+
+    private FinalVerifier(AsyncClient client, History history, Duration timeout) {
+        this.client = client;
+        recorder = new OperationRecorder(history, "verifier");
+        deadline = new Deadline(timeout);
+    }
+
+    /** Appends to {@code history}. Once {@code timeout} has passed, each remaining scope gets one attempt. */
+    public static void recordFinalState(
+            List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout) {
+        try (ClientProcess process = clientFactory.startClient(0)) {
+            FinalVerifier verifier = new FinalVerifier(process.getClient(), history, timeout);
+            listScopes(
+                            operations,
+                            operation -> operation.hasType(OperationType.OPEN_NEW) && operation.hasOutcome(Outcome.OK))
+                    .forEach(verifier::verifyFile);
+            listScopes(operations, operation -> operation.request().type().getCategory() == Category.NAMESPACE)
+                    .forEach(verifier::verifyTree);
+        }
+    }
+
+    private static List<String> listScopes(List<Operation> operations, Predicate<Operation> filter) {
+        return operations.stream()
+                .filter(filter)
+                .map(operation -> operation.request().scope())
+                .distinct()
+                .toList();
+    }
+
+    private void verifyFile(String path) {
+        ReaderWorker reader = new ReaderWorker(client, recorder, new Random(path.hashCode()));
+        recordWithRetries(OperationType.FINAL_READ, path, () -> {
+            checkClosed(waitForResult(client.getStatus(path)));
+            return reader.readFile(path);
+        });
+        recordWithRetries(OperationType.FINAL_REPLICATION, path, () -> {
+            listRecoveredEntries(path);
+            return Response.OK;
+        });
+    }
+
+    private void verifyTree(String tree) {
+        recordWithRetries(
+                OperationType.FINAL_TREE,
+                tree,
+                () -> NamespaceWorker.describeStatuses(tree, listRecoveredEntries(tree)));
+    }
+
+    /** Lists {@code path} recursively, and fails unless every file is closed and fully replicated. */
+    private List<FileStatus> listRecoveredEntries(String path) throws IOException {
+        List<FileStatus> statuses = new ArrayList<>();
+        ListingPage page;
+        String lastName = "";
+        do {
+            page = waitForResult(client.listDirectoryPage(path, lastName, 0, true));
+            for (FileStatus status : page.entries()) {
+                checkClosed(status);
+                if (status.health().getUnderReplicatedChunkCount()
+                                + status.health().getMissingChunkCount()
+                        > 0) {
+                    throw new IOException("lacks replicas: " + status);
+                }
+                statuses.add(status);
+                statuses.addAll(status.isDirectory() ? listRecoveredEntries(status.path()) : List.of());
+                lastName = status.getName();
+            }
+        } while (page.hasMore());
+        return statuses;
+    }
+
+    private static void checkClosed(FileStatus status) throws IOException {
+        if (status.isOpen()) {
+            throw new IOException("still open: " + status);
+        }
+    }
+
+    /** Retries until the deadline, except for errors that waiting must not cure. */
+    private void recordWithRetries(OperationType type, String scope, OperationRecorder.Call<Response> call) {
+        recorder.recordCall(Request.forScope(type, scope), () -> {
+            while (true) {
+                try {
+                    return call.makeCall();
+                } catch (IOException e) {
+                    Throwable cause = Throwables.getRootCause(e);
+                    if (deadline.hasExpired()
+                            || cause instanceof NotFoundException
+                            || cause instanceof RecordCodec.CorruptContentException) {
+                        throw e;
+                    }
+                    Deadline.sleepPollInterval();
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,107 @@
+package io.leasefs.verification.blackbox.workload;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.client.AsyncClient;
+import io.leasefs.verification.blackbox.history.History;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The running clients and their workers, in a new directory of the cluster. */
+public final class Load implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
+    private static final int MAX_STEP_DELAY_MILLIS = 30;
+    private static final int MAX_CRASH_DELAY_MILLIS = 2000;
+
+    @FunctionalInterface
+    private interface Step {
+        void runStep() throws IOException, InterruptedException;
+    }
+
+    private final Random seeds;
+    private final SharedTargets targets;
+    private final List<ClientProcess> processes = new ArrayList<>();
+    private final List<Thread> threads = new ArrayList<>();
+    private final Queue<Throwable> unexpectedErrors = new ConcurrentLinkedQueue<>();
+    private volatile boolean stopped;
+
+    private Load(int clientCount, long seed) {
+        seeds = new Random(seed);
+        targets = new SharedTargets("/fault-test-" + UUID.randomUUID(), 2 * clientCount);
+    }
+
+    public static Load startLoad(History history, ClientFactory clientFactory, int clientCount, long seed) {
+        Load load = new Load(clientCount, seed);
+        for (int index = 0; index < clientCount; index++) {
+            load.startClient(clientFactory.startClient(index), new OperationRecorder(history, "client-" + index));
+        }
+        load.startCrashingClients(history, clientFactory, clientCount);
+        return load;
+    }
+
+    private void startClient(ClientProcess process, OperationRecorder recorder) {
+        processes.add(process);
+        AsyncClient client = process.getClient();
+        startWorker(
+                new NamespaceWorker(client, recorder, targets, createRandom())::runOperation, MAX_STEP_DELAY_MILLIS);
+        startWorker(new WriterWorker(client, recorder, targets, createRandom())::runLease, MAX_STEP_DELAY_MILLIS);
+        Random readerRandom = createRandom();
+        ReaderWorker reader = new ReaderWorker(client, recorder, readerRandom);
+        startWorker(() -> targets.pickFile(readerRandom).ifPresent(reader::inspectFile), MAX_STEP_DELAY_MILLIS);
+        Random followerRandom = createRandom();
+        ReaderWorker follower = new ReaderWorker(client, recorder, followerRandom);
+        startWorker(() -> targets.pickFile(followerRandom).ifPresent(follower::followFile), MAX_STEP_DELAY_MILLIS);
+    }
+
+    private void startCrashingClients(History history, ClientFactory clientFactory, int clientCount) {
+        Random random = createRandom();
+        OperationRecorder recorder = new OperationRecorder(history, "crashing-client");
+        Step step = () -> {
+            try (ClientProcess process = clientFactory.startClient(random.nextInt(clientCount))) {
+                new WriterWorker(process.getClient(), recorder, targets, random).runUntilCrash();
+            }
+        };
+        startWorker(step, MAX_CRASH_DELAY_MILLIS);
+    }
+
+    private void startWorker(Step step, int maxDelayMillis) {
+        Random random = createRandom();
+        threads.add(Thread.ofPlatform()
+                .daemon()
+                .uncaughtExceptionHandler((_, error) -> unexpectedErrors.add(error))
+                .start(() -> {
+                    while (!stopped) {
+                        try {
+                            Thread.sleep(random.nextInt(maxDelayMillis));
+                            step.runStep();
+                        } catch (IOException | InterruptedException e) {
+                            LOGGER.debug("A step ended early", e);
+                        }
+                    }
+                }));
+    }
+
+    private Random createRandom() {
+        return new Random(seeds.nextLong());
+    }
+
+    /** Stops the workers and drops the clients, so that the leases which they still hold must expire. */
+    @Override
+    public void close() throws IOException {
+        stopped = true;
+        threads.forEach(Thread::interrupt);
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        processes.forEach(ClientProcess::close);
+        Throwable error = unexpectedErrors.peek();
+        if (error != null) {
+            LOGGER.error("A worker failed", error);
+            throw new IOException("a worker failed: " + error, error);
+        }
+    }
+}
