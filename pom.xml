@@ -21,6 +21,7 @@
     <module>chunkserver</module>
     <module>hadoop</module>
     <module>cli</module>
+    <module>hadoop-tests</module>
     <module>benchmarks</module>
     <module>verification</module>
   </modules>
