@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -41,6 +42,10 @@ record CommandResult(int exitCode, ByteString stdout, String stderr) {
 
     private void assertError(int expectedExitCode, String... expectedFragments) {
         assertThat(exitCode).as("exit code; stderr: %s", stderr).isEqualTo(expectedExitCode);
-        assertThat(stderr).contains("leasefs: ").contains(expectedFragments).doesNotContain("\tat ", "Exception");
+        assertThat(stderr)
+                .contains(Lists.asList("leasefs: ", expectedFragments))
+                .doesNotContain("\tat ");
+        // A node's log precedes the error message, and may name exception classes.
+        assertThat(stderr.substring(stderr.indexOf("leasefs: "))).doesNotContain("Exception");
     }
 }

@@ -60,7 +60,7 @@ class LauncherTest {
                     new RunningCommand(process).waitForExit().assertSuccess().getLines();
             assertThat(lines).hasSize(3).startsWith(Long.toString(process.pid()));
             assertThat(lines.get(1)).startsWith(checkout + "/cli/target/leasefs-cli-1.jar:");
-            assertThat(lines.get(2)).endsWith("-Xmx7g Main ls");
+            assertThat(lines.get(2)).endsWith("-Xmx7g io.leasefs.cli.Main ls");
         }
         assertThat(countBuilds()).isEqualTo(1);
     }
