@@ -1,5 +1,6 @@
 package io.leasefs.cli.common;
 
+import io.leasefs.protocol.error.LeaseLostException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +25,7 @@ public final class ErrorMessages {
         return switch (error) {
             case CompletionException _, ExecutionException _, UncheckedIOException _
             when cause != null -> describeError(cause);
+            case LeaseLostException _ -> "lease lost: " + error.getMessage();
             case FileSystemException fileError
             when fileError.getReason() == null -> fileError.getFile() + ": " + describeReason(fileError);
             case IOException _, IllegalArgumentException _ when error.getMessage() != null -> error.getMessage();

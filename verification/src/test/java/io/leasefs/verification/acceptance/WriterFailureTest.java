@@ -79,9 +79,7 @@ class WriterFailureTest {
         // These bytes complete a flush. They fit in the pipe of the paused process.
         staleWriter.writeInput(staleContent.generateBytes(0, 2000));
         staleWriter.sendSignal("CONT");
-        CommandResult staleResult = staleWriter.waitForExit();
-        staleResult.assertFailure();
-        assertThat(staleResult.stderr()).containsPattern("lease.*(lost|revoked|ended|expired)|lost.*lease");
+        staleWriter.waitForExit().assertFailure("lease lost");
         assertThat(staleWriter.getAcknowledgedLengths().getLast()).isEqualTo(recoveredLength);
         assertThat(cluster.verifyFile(path, content)).isEqualTo(recoveredLength + 1000);
 
