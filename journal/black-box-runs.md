@@ -2,7 +2,7 @@
 
 Every run of `bin/fault-test local` outside the test suite, failed ones too. All were real processes on loopback, on one
 32-core machine with one virtual disk, at a load average of up to 87 from other work. None tested power loss. The runs
-preceded the commit of the harness and the launcher; run 1 and 2 used the servers of 1de7e48, runs 3 and 4 those of
+preceded the commit of the harness and the launcher; runs 1 and 2 used the servers of 1de7e48, runs 3 and 4 those of
 cd7fd8d, and the later ones those of a3f9445.
 
 | Run | Options | Faults | Operations | Result |
@@ -13,8 +13,10 @@ cd7fd8d, and the later ones those of a3f9445.
 | 4 | `--seed 4 --duration 5m --concurrent-faults 2 --max-fault-duration 3s`, faults A | 124 | 87,048 | no violation |
 | 5 | as run 3, with the corrected fault | 45 | 37,140 | no violation |
 | 6 | `--seed 5 --duration 4m --metadata-servers 5 --concurrent-faults 2 --max-fault-duration 12s` | 39 | 37,270 | no violation |
+| 7 | `--seed 6 --duration 4m --concurrent-faults 3 --max-fault-duration 12s`, faults B | 50 | 54,759 | no violation |
 
 Faults A: `kill-leader`, the four chunk server faults, `block-random-links`, `isolate-client`, `partition-halves`.
+Faults B: `pause-leader`, the four chunk server faults, `block-random-links`, `isolate-client`.
 
 ## Run 3: a mistake in the harness
 
