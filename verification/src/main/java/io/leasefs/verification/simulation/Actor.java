@@ -52,7 +52,13 @@ abstract class Actor {
 
     /** Runs {@code step} after a random think time. */
     final void scheduleStep(Runnable step) {
-        scheduleTask(scheduler.drawLogUniform(500_000, maxThinkNanos), step);
+        scheduleTask(scheduler.drawLogUniform(500_000, maxThinkNanos), () -> {
+            if (workload.isSuspended()) {
+                scheduleStep(step);
+            } else {
+                step.run();
+            }
+        });
     }
 
     final void scheduleTask(long delayNanos, Runnable task) {

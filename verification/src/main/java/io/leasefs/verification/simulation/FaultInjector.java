@@ -1,5 +1,6 @@
 package io.leasefs.verification.simulation;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.verification.simulation.SimulatedLogMember.StoredState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,14 @@ final class FaultInjector {
     void injectDiskRemoval(SimulatedChunkServer server, SimulatedDisk disk, Duration duration) {
         scheduleRepair(damageDisk(FaultKind.DISK_REMOVAL, server, disk), duration);
         statistics.countEvent("fault " + FaultKind.DISK_REMOVAL);
+    }
+
+    /** Destroys a chunk server, if three others remain. */
+    void destroyServer(SimulatedChunkServer server) {
+        if (cluster.getChunkServers().size() > Protocols.REPLICA_COUNT && budget.tryDamageServer(server)) {
+            server.destroyHost();
+            statistics.countEvent("destroyed servers");
+        }
     }
 
     /** Ends every fault, replaces failed disks and starts every node that is down. */

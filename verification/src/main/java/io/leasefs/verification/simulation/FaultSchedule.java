@@ -70,6 +70,9 @@ final class FaultSchedule {
 
         armedMoments.clear();
         armedServer = null;
+        if (scheduler.drawChance(0.2)) {
+            injector.destroyServer(scheduler.drawElement(cluster.getChunkServers()));
+        }
         injector.repairAll();
     }
 

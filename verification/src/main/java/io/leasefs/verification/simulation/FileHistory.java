@@ -1,6 +1,7 @@
 package io.leasefs.verification.simulation;
 
 import io.leasefs.verification.simulation.FileModel.Segment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +10,15 @@ import java.util.Map;
 final class FileHistory {
     private final Scheduler scheduler;
     private final Map<Long, FileModel> filesById = new HashMap<>();
-    private final List<FileChecker> checkers = List.of(
-            new DurabilityChecker(), new SingleWriterChecker(), new VisiblePrefixChecker(), new FlushPointChecker());
+    private final List<FileChecker> checkers = new ArrayList<>(List.of(
+            new DurabilityChecker(), new SingleWriterChecker(), new VisiblePrefixChecker(), new FlushPointChecker()));
 
     FileHistory(Scheduler scheduler) {
         this.scheduler = scheduler;
+    }
+
+    void addChecker(FileChecker checker) {
+        checkers.add(checker);
     }
 
     FileModel getFile(long fileId) {

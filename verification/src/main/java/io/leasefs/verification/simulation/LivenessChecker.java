@@ -5,17 +5,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Checks that nothing stays stuck, lost or leaked once the faults have ended and every server is back. */
+/** Checks that nothing stays stuck, lost or leaked once the faults have ended and every surviving server is back. */
 final class LivenessChecker {
     private static final String NAME = "liveness";
     private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(150);
+    private static final Duration OPERATOR_DELAY = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private static final int FINAL_FILE_BYTES = 1000;
@@ -33,7 +37,13 @@ final class LivenessChecker {
     }
 
     void checkRecovery() {
+        cluster.getChunkServers().stream()
+                .filter(SimulatedNode::isDestroyed)
+                .forEach(server -> scheduleRemoval(server, OPERATOR_DELAY));
         checkService();
+        if (cluster.getScheduler().drawChance(0.5)) {
+            checkIdleFilesReadable();
+        }
         workload.stopActors();
         waitUntilAbsent(NAME, () -> workload.findBusyActor().map(actor -> actor + " is still busy"));
         waitUntilAbsent(
@@ -61,6 +71,39 @@ final class LivenessChecker {
             client.getStatus("/");
         } catch (LeaseFsException error) {
             throw new InvariantViolation("P6-failover-time", "no leader serves: " + error.getMessage());
+        }
+    }
+
+    /** A recovery may wait for a destroyed server until an operator removes it. Most runs end before that. */
+    private void scheduleRemoval(SimulatedChunkServer server, Duration delay) {
+        cluster.getScheduler().schedule(delay.toNanos(), () -> {
+            String name = server.getHost().getName();
+            if (cluster.getCommittedState().getChunkServers().findServerByName(name) != null) {
+                client.getAsyncClient()
+                        .runAdminCommand(AdminRequest.newBuilder()
+                                .setRemoveServerName(name)
+                                .build());
+                scheduleRemoval(server, POLL_INTERVAL);
+            }
+        });
+    }
+
+    /** A writer that makes no further call must still seal its broken chunks, or readers wait for them forever. */
+    private void checkIdleFilesReadable() {
+        workload.suspendActors();
+        for (String path :
+                List.copyOf(workload.getModel().getPaths().getDescendants("/").keySet())) {
+            if (workload.isFileOpen(path)) {
+                try {
+                    client.getStatus(path);
+                } catch (LeaseFsException error) {
+                    checkInvariant(
+                            error instanceof NotFoundException,
+                            NAME,
+                            "an idle file is unreadable: %s",
+                            error.getMessage());
+                }
+            }
         }
     }
 

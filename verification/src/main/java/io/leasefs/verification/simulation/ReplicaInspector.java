@@ -60,6 +60,7 @@ final class ReplicaInspector {
                 }
             }
             if (cluster.getOptions().storeType() == StoreType.FILE
+                    && !server.isDestroyed()
                     && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }

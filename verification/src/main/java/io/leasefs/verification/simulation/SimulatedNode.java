@@ -3,6 +3,7 @@ package io.leasefs.verification.simulation;
 /** A host with the program that it runs: a metadata server, a chunk server or a client. */
 public abstract class SimulatedNode {
     private final SimulatedHost host;
+    private boolean isDestroyed;
 
     SimulatedNode(SimulatedHost host) {
         this.host = host;
@@ -16,9 +17,9 @@ public abstract class SimulatedNode {
         return host.getProcess() != null;
     }
 
-    /** Starts the program, unless it is alive. Its start-up runs as simulated time advances. */
+    /** Starts the program, unless it is alive or destroyed. Its start-up runs as simulated time advances. */
     public final void startProcess() {
-        if (!isAlive()) {
+        if (!isAlive() && !isDestroyed) {
             launchProgram(host.startProcess());
         }
     }
@@ -35,6 +36,16 @@ public abstract class SimulatedNode {
     /** Ends the process without closing its connections, and loses unsynced writes. */
     public void cutPower() {
         host.cutPower();
+    }
+
+    /** Cuts the power for good. */
+    public final void destroyHost() {
+        cutPower();
+        isDestroyed = true;
+    }
+
+    public final boolean isDestroyed() {
+        return isDestroyed;
     }
 
     public final void pauseProcess() {

@@ -31,6 +31,7 @@ final class Workload {
     private final double interferenceProbability;
     private long writtenByteCount;
     private int newFileCount;
+    private boolean isSuspended;
     private boolean isStopping;
 
     Workload(SimulatedCluster cluster, RunStatistics statistics) {
@@ -38,6 +39,9 @@ final class Workload {
         this.statistics = statistics;
         scheduler = cluster.getScheduler();
         files = new FileHistory(scheduler);
+        var acknowledgementChecker = new AcknowledgementChecker();
+        cluster.getNetwork().observeSends(acknowledgementChecker::observeSend);
+        files.addChecker(acknowledgementChecker);
         model = new NamespaceModel(files);
         namespaceChecker = new NamespaceChecker(cluster.getNetwork(), model);
         interferenceProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.2, 0.6));
@@ -60,6 +64,15 @@ final class Workload {
                 startActors(namespaceActorCount, () -> new NamespaceActor(this, client, process));
             });
         }
+    }
+
+    /** Makes the actors start no further call, so that their files stay open and idle. */
+    void suspendActors() {
+        isSuspended = true;
+    }
+
+    boolean isSuspended() {
+        return isSuspended && !isStopping;
     }
 
     /** Lets every actor finish its job, which closes its file, and start no other. */
