@@ -31,6 +31,7 @@ Seeds refer to the workload of the time, so each bug has a scripted test.
 | 11 of 1,500 seeds | `getStatus` returned `NOT_FOUND` for a path that always existed | It pins a file id and then waits for the visible length. An atomic overwrite in between deletes that id. `openFile` had the same steps. | Both look the path up again. `ReplacedFileTest` |
 | 1 of 15,000 | A follower reported the end of a file below a length that was visible before its call | A wait joined a chunk listing that was already in flight, from before the file was reopened for an append. | Only a listing requested after the wait began ends it. `ReplacedFileTest` |
 | 1 of 15,000 | A file stayed in recovery for good, and its readers timed out | With three servers, two replicas could not store the new version after a failed fsync. Recovery needs two holders, and excluded both as copy targets because they covered the extent. | Such a replica is fenced again and may be replaced. `RecoveryCopyTest` |
+| 1 of about 30,000 | A read failed with `CHECKSUM_MISMATCH` within 0.3 s, although an intact replica existed | The reader gave up once every listed replica had failed three times. After a failover only the damaged one had reported. | It gives up early only with three locations. `PartialLocationsTest` |
 
 ## False alarms
 

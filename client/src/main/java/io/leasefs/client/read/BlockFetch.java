@@ -3,6 +3,7 @@ package io.leasefs.client.read;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.ReadListener;
 import io.leasefs.protocol.read.VerifiedPackets;
@@ -223,9 +224,11 @@ final class BlockFetch implements ClientLoop.Operation {
         }
 
         private void relocateExtent() {
+            // With fewer locations than replicas, an intact one may be on a server that has not reported yet.
             if (mismatchCount > 0
                     && mismatchCount == servers.size()
-                    && ++corruptRoundCount >= MAX_CORRUPT_ROUND_COUNT) {
+                    && ++corruptRoundCount >= MAX_CORRUPT_ROUND_COUNT
+                    && servers.size() >= Protocols.REPLICA_COUNT) {
                 fail(createError(ErrorCode.CHECKSUM_MISMATCH));
                 return;
             }
