@@ -28,7 +28,7 @@ public final class BenchmarkMain {
             name = "bench",
             description = "Run a benchmark.",
             synopsisSubcommandLabel = "NAME",
-            subcommands = FeedsCommand.class)
+            subcommands = {FeedsCommand.class, StreamsCommand.class, FilesCommand.class})
     static final class BenchCommand {}
 
     private BenchmarkMain() {}

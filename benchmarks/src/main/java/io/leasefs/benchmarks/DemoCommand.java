@@ -7,6 +7,7 @@ import io.leasefs.benchmarks.feed.FeedReport;
 import io.leasefs.benchmarks.feed.FeedReport.FaultResult;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.LeaseFsStore;
+import io.leasefs.benchmarks.stream.ZipfReadLoad;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.Subcommand;
@@ -64,6 +65,7 @@ final class DemoCommand extends Subcommand {
         return FeedBenchmark.runBenchmark(
                 new LeaseFsStore(ClientConfig.load(cluster.getClientConfigFile())),
                 options.createWorkload(),
+                ZipfReadLoad.NONE,
                 faults,
                 List::of,
                 new WaitRecorder(faults.stream().map(Fault::startTime).toList(), DURATION));

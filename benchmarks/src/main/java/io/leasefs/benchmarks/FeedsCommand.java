@@ -2,32 +2,19 @@ package io.leasefs.benchmarks;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import io.leasefs.benchmarks.fault.Fault;
-import io.leasefs.benchmarks.fault.FaultSpecification;
 import io.leasefs.benchmarks.feed.FeedBenchmark;
 import io.leasefs.benchmarks.feed.FeedReport;
+import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedStore;
-import io.leasefs.benchmarks.store.HadoopStore;
-import io.leasefs.benchmarks.store.LeaseFsStore;
-import io.leasefs.cli.cluster.ClusterSettings;
-import io.leasefs.cli.cluster.LocalCluster;
-import io.leasefs.cli.common.ShellCommand;
-import io.leasefs.cli.common.Subcommand;
-import io.leasefs.client.ClientConfig;
+import io.leasefs.benchmarks.stream.ZipfReadLoad;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,64 +27,29 @@ import picocli.CommandLine.Option;
         abbreviateSynopsis = true,
         description = {
             "Record feeds in an open loop while nodes fail, read every byte back, and report the flush waits.",
-            "Without --config, --cluster-dir or --hadoop-uri it runs on a temporary local cluster. START counts from the end of the warm-up."
+            BenchmarkCommand.TARGET_DESCRIPTION
         })
-final class FeedsCommand extends Subcommand {
+final class FeedsCommand extends BenchmarkCommand {
     @Mixin
     WorkloadOptions workloadOptions = new WorkloadOptions();
 
     @Option(
-            names = "--fault",
-            paramLabel = "START:KIND[:DURATION]",
-            description =
-                    "kill-leader, pause-leader, kill-chunk-server or pause-chunk-server, on a local cluster. The node is restarted or resumed after DURATION (default: 10s). Repeatable.")
-    List<String> builtInFaults = new ArrayList<>();
+            names = "--readers",
+            paramLabel = "N",
+            description = "Threads that read Zipf-distributed files of a separate data set meanwhile. Default: 0.")
+    int readerCount;
 
     @Option(
-            names = "--fault-command",
-            paramLabel = "START:NAME:COMMAND",
-            description = "A shell command that injects a fault, and exits when it has undone it. Repeatable.")
-    List<String> faultCommands = new ArrayList<>();
+            names = "--read-rate",
+            paramLabel = "N",
+            description = "Reads per second of all --readers. Default: 0, as fast as possible.")
+    int readsPerSecond;
 
-    @Option(names = "--cluster-dir", paramLabel = "DIR", description = "Use this running local cluster.")
-    @Nullable
-    Path clusterDirectory;
+    @Option(names = "--read-size", paramLabel = "SIZE", description = "The size of each of their reads. Default: 1MiB.")
+    Long readSizeBytes = 1L << 20;
 
-    @Option(names = "--hadoop-uri", paramLabel = "URI", description = "Use this Hadoop file system.")
-    @Nullable
-    URI hadoopUri;
-
-    @Option(names = "--hadoop-config", paramLabel = "FILE", description = "A Hadoop XML configuration. Repeatable.")
-    List<Path> hadoopConfigFiles = new ArrayList<>();
-
-    @Option(names = "-D", paramLabel = "KEY=VALUE", description = "A Hadoop property. Repeatable.")
-    Map<String, String> hadoopProperties = new LinkedHashMap<>();
-
-    @Option(
-            names = "--hadoop-jar",
-            paramLabel = "FILE",
-            description = "A jar that implements the URI's scheme, unless it is hdfs or file. Repeatable.")
-    List<Path> hadoopJars = new ArrayList<>();
-
-    @Option(
-            names = "--pid-command",
-            paramLabel = "COMMAND",
-            description =
-                    "A shell command that prints the pids of the servers, for their CPU time and memory. It runs at the start and after each fault. Not needed for a local cluster.")
-    @Nullable
-    String pidCommand;
-
-    @Option(
-            names = "--temporary-dir",
-            paramLabel = "DIR",
-            description = "The parent directory of a temporary cluster. Default: ${DEFAULT-VALUE}.")
-    Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
-    @Option(names = "--chunk-servers", paramLabel = "N", description = "For a temporary cluster. Default: 6.")
-    int chunkServerCount = 6;
-
-    @Option(names = "--chunk-size", paramLabel = "SIZE", description = "For a temporary cluster. Default: 8MiB.")
-    Long chunkSizeBytes = 8L << 20;
+    @Option(names = "--data-size", paramLabel = "SIZE", description = "The size of their data set. Default: 1GiB.")
+    Long dataSizeBytes = 1L << 30;
 
     @Option(names = "--time-series", paramLabel = "FILE", description = "Write the flush waits per interval as CSV.")
     @Nullable
@@ -109,114 +61,32 @@ final class FeedsCommand extends Subcommand {
             description = "The interval of --time-series. Default: 1s.")
     Duration seriesInterval = Duration.ofSeconds(1);
 
-    @Option(names = "--json", description = "Print the report as one JSON line last.")
-    boolean isJsonRequested;
-
     @Override
-    protected void runCommand() throws IOException, InterruptedException {
-        FeedReport report = runBenchmark();
-        stdout.printLine("%s", report.formatText());
-        report.errors().forEach(error -> reportFailure(new IOException(error)));
-        if (isJsonRequested) {
-            stdout.printLine("%s", report.formatJson());
-        }
-    }
-
-    private FeedReport runBenchmark() throws IOException, InterruptedException {
-        try {
-            checkOptions();
-        } catch (IllegalArgumentException e) {
-            throw createUsageError(String.valueOf(e.getMessage()));
-        }
+    Duration checkWorkload() throws IOException {
+        createReadLoad();
+        checkArgument(seriesInterval.isPositive(), "--series-interval must be positive");
+        Duration duration = workloadOptions.createWorkload().duration();
         if (timeSeriesFile != null) {
             // An unwritable path fails now rather than after the run.
             Files.writeString(timeSeriesFile, "");
         }
-        if (clusterDirectory == null && (hadoopUri != null || findConfigFile().isPresent())) {
-            return measureStore(null);
-        }
-        try (LocalCluster cluster =
-                clusterDirectory == null ? startTemporaryCluster() : LocalCluster.open(clusterDirectory)) {
-            return measureStore(cluster);
-        }
+        return duration;
     }
 
-    private void checkOptions() {
-        Duration duration = workloadOptions.createWorkload().duration();
-        createClusterSettings();
-        checkArgument(seriesInterval.isPositive(), "--series-interval must be positive");
-        boolean hasConfig = findConfigFile().isPresent();
-        checkArgument(
-                !hasConfig || (clusterDirectory == null && hadoopUri == null),
-                "--config excludes --cluster-dir and --hadoop-uri");
-        checkArgument(
-                builtInFaults.isEmpty() || clusterDirectory != null || (!hasConfig && hadoopUri == null),
-                "--fault needs a temporary cluster or --cluster-dir; use --fault-command instead");
-        Stream<Duration> startTimes = Stream.concat(
-                builtInFaults.stream()
-                        .map(text -> FaultSpecification.parseSpecification(text).startTime()),
-                faultCommands.stream().map(text -> Fault.parseCommand(text).startTime()));
-        checkArgument(
-                startTimes.allMatch(time -> time.compareTo(duration) < 0),
-                "every fault must start before --duration ends");
-    }
-
-    private ClusterSettings createClusterSettings() {
-        return ClusterSettings.DEFAULT.withChunkServerCount(chunkServerCount).withChunkSizeBytes(chunkSizeBytes);
-    }
-
-    private LocalCluster startTemporaryCluster() throws IOException {
-        ClusterSettings settings = createClusterSettings();
-        System.err.printf(
-                "Starting a temporary cluster of %d metadata servers and %d chunk servers%n",
-                settings.metadataServerCount(), settings.chunkServerCount());
-        return LocalCluster.startTemporary(temporaryDirectory, settings);
-    }
-
-    private FeedReport measureStore(@Nullable LocalCluster cluster) throws IOException, InterruptedException {
-        List<Fault> faults = createFaults(cluster);
+    @Override
+    Report measureStore(FeedStore store, List<Fault> faults, ServerProcesses serverProcesses)
+            throws IOException, InterruptedException {
         WaitRecorder recorder =
                 new WaitRecorder(faults.stream().map(Fault::startTime).toList(), seriesInterval);
         FeedReport report = FeedBenchmark.runBenchmark(
-                openStore(cluster), workloadOptions.createWorkload(), faults, () -> listServerPids(cluster), recorder);
+                store, workloadOptions.createWorkload(), createReadLoad(), faults, serverProcesses, recorder);
         if (timeSeriesFile != null) {
             recorder.writeTimeSeries(timeSeriesFile);
         }
         return report;
     }
 
-    private FeedStore openStore(@Nullable LocalCluster cluster) throws IOException {
-        if (hadoopUri != null) {
-            return new HadoopStore(hadoopUri, hadoopJars, hadoopConfigFiles, hadoopProperties);
-        }
-        return new LeaseFsStore(
-                cluster == null ? loadClientConfig() : ClientConfig.load(cluster.getClientConfigFile()));
-    }
-
-    private List<Fault> createFaults(@Nullable LocalCluster cluster) {
-        List<Fault> faults = new ArrayList<>();
-        for (int index = 0; cluster != null && index < builtInFaults.size(); index++) {
-            faults.add(FaultSpecification.parseSpecification(builtInFaults.get(index))
-                    .createFault(cluster, index));
-        }
-        faultCommands.stream().map(Fault::parseCommand).forEach(faults::add);
-        faults.sort(Comparator.comparing(Fault::startTime));
-        return faults;
-    }
-
-    private List<Long> listServerPids(@Nullable LocalCluster cluster) throws IOException, InterruptedException {
-        if (pidCommand != null) {
-            return Splitter.on(CharMatcher.inRange('0', '9').negate())
-                    .omitEmptyStrings()
-                    .splitToStream(ShellCommand.runCommand(pidCommand))
-                    .map(Long::valueOf)
-                    .toList();
-        }
-        return cluster == null
-                ? List.of()
-                : cluster.getNodes().stream()
-                        .flatMapToLong(node -> node.findPid().stream())
-                        .boxed()
-                        .toList();
+    private ZipfReadLoad createReadLoad() {
+        return new ZipfReadLoad(readerCount, readsPerSecond, readSizeBytes, dataSizeBytes);
     }
 }

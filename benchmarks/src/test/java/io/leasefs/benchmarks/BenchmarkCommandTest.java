@@ -36,19 +36,49 @@ class BenchmarkCommandTest {
     void recordsThroughFaultsAndARollOverOnATemporaryCluster() throws Exception {
         Path seriesFile = outputDirectory.resolve("series.csv");
         startCommand("bench feeds --feeds 8 --flush-size 20001 --flush-interval 200ms --warm-up 1s --duration 4s"
-                + " --chunk-size 256KiB --followers 2 --roll-over 2s --open-ahead 1s --json"
+                + " --chunk-size 256KiB --followers 2 --readers 2 --read-rate 50 --read-size 5000 --data-size 1MiB --roll-over 2s --open-ahead 1s --json"
                 + " --fault 1s:pause-chunk-server:1s --fault 2s:pause-leader:1s --time-series " + seriesFile);
 
         JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
         assertThat(report.at("/passed").asBoolean()).isTrue();
         assertThat(report.at("/flush_wait/count").asInt()).isEqualTo(8 * 20);
         assertThat(report.at("/follow_latency/count").asInt()).isEqualTo(2 * 20);
+        assertThat(report.at("/background_reads/latency/count").asInt()).isEqualTo(4 * 50);
         assertThat(report.at("/verified_bytes").asLong()).isGreaterThan(8 * 25 * 20_001);
         assertThat(report.at("/faults").findValuesAsText("name")).containsExactly("pause-chunk-server", "pause-leader");
         assertThat(report.at("/servers/process_count").asInt()).isEqualTo(9);
         assertThat(report.at("/servers/cpu_millis_per_flush").asDouble()).isPositive();
         assertThat(Files.readAllLines(seriesFile)).hasSize(5);
         assertThat(clusterParentDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void measuresEveryStreamMode() throws Exception {
+        Path markerFile = outputDirectory.resolve("dropped");
+        startCommand(
+                "bench streams --modes write,read,random,cold --streams 1,3 --data-size 3000001 --chunk-size 256KiB"
+                        + " --chunk-servers 3 --warm-up 0s --duration 1s --verify-all --json --drop-cache-command >"
+                        + markerFile);
+
+        JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
+        assertThat(report.findValuesAsText("name"))
+                .containsExactly("write", "write", "read", "read", "random", "random", "cold", "cold");
+        assertThat(report.findValues("bytes_per_second")).allMatch(rate -> rate.asDouble() > 0);
+        JsonNode coldRead = report.at("/measurements/7");
+        assertThat(coldRead.at("/bytes_per_second").asDouble()
+                        * coldRead.at("/seconds").asDouble())
+                .isLessThan(3_000_001);
+        assertThat(markerFile).exists();
+    }
+
+    @Test
+    void readsEverySmallFileBack() throws Exception {
+        startCommand("bench files --threads 3 --chunk-servers 3 --warm-up 0s --duration 1s --json");
+
+        JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
+        assertThat(report.at("/measurements/1/latency/count").asInt())
+                .isPositive()
+                .isEqualTo(report.at("/measurements/0/latency/count").asInt());
     }
 
     @Test
@@ -60,10 +90,18 @@ class BenchmarkCommandTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"--feeds 0", "--fault 1s:unknown", "--fault 2m:kill-leader", "--config a --fault 1s:kill-leader"
+            strings = {
+                "feeds --feeds 0",
+                "feeds --fault 1s:unknown",
+                "feeds --fault 2m:kill-leader",
+                "feeds --config a --fault 1s:kill-leader",
+                "streams --streams 0",
+                "streams --modes cold",
+                "streams --read-size 1GiB",
+                "files --threads 0"
             })
     void rejectsWrongUsageBeforeStartingAnything(String options) throws Exception {
-        startCommand("bench feeds " + options);
+        startCommand("bench " + options);
         assertThat(waitForOutput(2)).isEmpty();
         assertThat(clusterParentDirectory).isEmptyDirectory();
     }

@@ -3,11 +3,14 @@ package io.leasefs.benchmarks.fault;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.leasefs.benchmarks.measurement.ProcessMonitor;
+import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.cli.common.ShellCommand;
 import io.leasefs.protocol.config.Units;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A fault that starts at {@code startTime} after the warm-up. */
 public record Fault(Duration startTime, String name, Action action) {
@@ -15,6 +18,16 @@ public record Fault(Duration startTime, String name, Action action) {
     @FunctionalInterface
     public interface Action {
         void injectFault() throws IOException, InterruptedException;
+    }
+
+    /** Waits until {@code startTime} after {@code originNanos}, injects the fault, and adds restarted servers to {@code servers}. */
+    public Fault injectOnSchedule(long originNanos, ProcessMonitor servers, ServerProcesses serverProcesses)
+            throws IOException, InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(originNanos + startTime.toNanos() - System.nanoTime());
+        System.err.println("Fault at %d s: %s".formatted(startTime.toSeconds(), name));
+        action.injectFault();
+        servers.addProcesses(serverProcesses.listPids());
+        return this;
     }
 
     /** Parses {@code START:NAME:COMMAND}. The command's output goes to stderr. */

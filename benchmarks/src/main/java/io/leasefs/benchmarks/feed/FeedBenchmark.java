@@ -4,11 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
 import io.leasefs.benchmarks.fault.Fault;
+import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
+import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.measurement.WaitSummary;
 import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.benchmarks.stream.DataSet;
+import io.leasefs.benchmarks.stream.ZipfReadLoad;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import java.io.IOException;
@@ -30,6 +34,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** One run: prefill, warm-up, measurement under faults, drain, and read-back. */
 public final class FeedBenchmark {
@@ -39,12 +44,6 @@ public final class FeedBenchmark {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final ThreadFactory THREAD_FACTORY =
             Thread.ofPlatform().name("benchmark-", 0).daemon().factory();
-
-    /** Lists the local server processes. It is asked at the start, and again after each fault. */
-    @FunctionalInterface
-    public interface ServerProcesses {
-        List<Long> listPids() throws IOException, InterruptedException;
-    }
 
     private record ReadBack(long lengthBytes, OptionalLong chunkCount) {}
 
@@ -78,6 +77,7 @@ public final class FeedBenchmark {
     public static FeedReport runBenchmark(
             FeedStore store,
             Workload workload,
+            ZipfReadLoad readLoad,
             List<Fault> faults,
             ServerProcesses serverProcesses,
             WaitRecorder recorder)
@@ -86,10 +86,13 @@ public final class FeedBenchmark {
         String directory = "/bench-" + UUID.randomUUID();
         try (EventLoopPool loops = new EventLoopPool("feeds", workload.threadCount());
                 store) {
+            store.createDirectory(directory);
+            DataSet dataSet = readLoad.createDataSet(store, directory);
             benchmark.prepareFeeds(loops.getLoops(), directory);
-            FeedReport report = benchmark.measureFeeds();
+            FeedReport report = benchmark.measureFeeds(
+                    () -> readLoad.measureReads(dataSet, workload.warmUpTime(), workload.duration()));
             if (report.passed()) {
-                store.deleteDirectory(directory);
+                store.deletePath(directory);
             }
             return report;
         } finally {
@@ -99,7 +102,6 @@ public final class FeedBenchmark {
     }
 
     private void prepareFeeds(List<EventLoop> loops, String directory) throws IOException, InterruptedException {
-        store.createDirectory(directory);
         List<FeedStore.Client> clients = new ArrayList<>();
         for (int index = 0; index < workload.feedCount(); index++) {
             int clientIndex = index % workload.clientCount();
@@ -126,7 +128,7 @@ public final class FeedBenchmark {
         }
     }
 
-    private FeedReport measureFeeds() throws IOException, InterruptedException {
+    private FeedReport measureFeeds(Callable<Measurement> backgroundReads) throws IOException, InterruptedException {
         List<Long> serverPids = serverProcesses.listPids();
         List<Future<Histogram>> followers = IntStream.range(0, feeds.size())
                 .filter(workload::isFollowed)
@@ -137,6 +139,7 @@ public final class FeedBenchmark {
                         feeds.size(),
                         workload.warmUpTime().toSeconds(),
                         workload.duration().toSeconds()));
+        Future<Measurement> reads = backgroundExecutor.submit(backgroundReads);
         long originNanos = System.nanoTime() + workload.warmUpTime().toNanos();
         CompletableFuture<Void> allFinished = CompletableFuture.allOf(feeds.stream()
                 .map(feed -> callOnLoop(feed, () -> feed.startRecording(originNanos)))
@@ -147,7 +150,8 @@ public final class FeedBenchmark {
         ProcessMonitor client =
                 new ProcessMonitor(List.of(ProcessHandle.current().pid()));
         List<Future<Fault>> injections = faults.stream()
-                .map(fault -> backgroundExecutor.submit(() -> injectFault(fault, originNanos, servers)))
+                .map(fault ->
+                        backgroundExecutor.submit(() -> fault.injectOnSchedule(originNanos, servers, serverProcesses)))
                 .toList();
         long endNanos = originNanos + workload.duration().toNanos();
         while (System.nanoTime() - endNanos < 0) {
@@ -171,17 +175,16 @@ public final class FeedBenchmark {
             Duration timeout = Duration.ofNanos(followDeadlineNanos - System.nanoTime());
             waitForResult("following a feed", timeout, follower).ifPresent(followLatencies::add);
         }
+        Measurement readResult = waitForResult("reading in the background", CALL_TIMEOUT, reads)
+                .filter(result -> result.threadCount() > 0)
+                .orElse(null);
         return createReport(
-                results, readFilesBack(), WaitSummary.fromHistogram(followLatencies), serverUsage, clientUsage);
-    }
-
-    private Fault injectFault(Fault fault, long originNanos, ProcessMonitor servers)
-            throws IOException, InterruptedException {
-        sleepUntil(originNanos + fault.startTime().toNanos());
-        System.err.println("Fault at %d s: %s".formatted(fault.startTime().toSeconds(), fault.name()));
-        fault.action().injectFault();
-        servers.addProcesses(serverProcesses.listPids());
-        return fault;
+                results,
+                readFilesBack(),
+                readResult,
+                WaitSummary.fromHistogram(followLatencies),
+                serverUsage,
+                clientUsage);
     }
 
     private List<Feed.Result> stopFeeds() {
@@ -213,6 +216,7 @@ public final class FeedBenchmark {
     private FeedReport createReport(
             List<Feed.Result> results,
             List<Optional<ReadBack>> readBacks,
+            @Nullable Measurement backgroundReads,
             WaitSummary followLatency,
             Usage servers,
             Usage client) {
@@ -236,6 +240,7 @@ public final class FeedBenchmark {
                                 recorder.summarizeFault(fault.startTime())))
                         .toList(),
                 followLatency,
+                backgroundReads,
                 (int) results.stream()
                         .filter(result -> result.failure() != null)
                         .count(),

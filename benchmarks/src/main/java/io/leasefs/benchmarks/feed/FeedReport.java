@@ -1,10 +1,9 @@
 package io.leasefs.benchmarks.feed;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
+import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.measurement.WaitSummary;
-import java.io.IOException;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a run. The JSON field names are the component names in snake case.
  *
  * @param passed whether every stream, fault command, follower and read-back succeeded
+ * @param backgroundReads the reads of {@code --readers}, or null without them
  * @param incompleteFlushCount flushes that failed or never completed; {@code flushWait} includes them
  * @param chunksPerFeed chunks issued per feed, reserved ones included, or null if the store does not report them
  * @param errors the first errors of the run
@@ -26,6 +26,7 @@ public record FeedReport(
         WaitSummary flushWait,
         List<FaultResult> faults,
         WaitSummary followLatency,
+        @Nullable Measurement backgroundReads,
         int failedStreamCount,
         long incompleteFlushCount,
         long verifiedBytes,
@@ -33,17 +34,13 @@ public record FeedReport(
         @Nullable Double chunksPerFeed,
         Usage servers,
         Usage client,
-        List<String> errors) {
+        List<String> errors)
+        implements Report {
 
     /** The waits from the start of a fault to the start of the next. */
     public record FaultResult(String name, double startSeconds, WaitSummary flushWait) {}
 
-    public String formatJson() throws IOException {
-        return new ObjectMapper()
-                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .writeValueAsString(this);
-    }
-
+    @Override
     public String formatText() {
         Formatter output = new Formatter(Locale.ROOT);
         output.format("%d feeds for %.0f s, %.1f MB/s%n", feedCount, durationSeconds, offeredBytesPerSecond / 1e6);
@@ -53,6 +50,12 @@ public record FeedReport(
                 appendRow(output, "%s at %.0f s".formatted(fault.name(), fault.startSeconds()), fault.flushWait()));
         if (followLatency.count() > 0) {
             appendRow(output, "acknowledged to seen by a follower", followLatency);
+        }
+        if (backgroundReads != null) {
+            appendRow(
+                    output,
+                    "reads at %.0f MB/s".formatted(backgroundReads.bytesPerSecond() / 1e6),
+                    backgroundReads.latency());
         }
         output.format("failed streams: %d, incomplete flushes: %d%n", failedStreamCount, incompleteFlushCount);
         output.format("read back: %d bytes correct, %d files failed%n", verifiedBytes, failedVerificationCount);

@@ -40,8 +40,13 @@ public final class ProcessMonitor {
 
     /** Returns the usage up to the last sample. */
     public synchronized Usage getUsage(long flushCount) {
-        double cpuMillis = (sumCpuNanos() - initialCpuNanos) / 1e6;
+        double cpuMillis = getCpuNanos() / 1e6;
         return new Usage(cpuNanosByPid.size(), cpuMillis / Math.max(1, flushCount), peakResidentBytes);
+    }
+
+    /** Returns the CPU time up to the last sample. */
+    public synchronized long getCpuNanos() {
+        return sumCpuNanos() - initialCpuNanos;
     }
 
     private long sumCpuNanos() {

@@ -1,8 +1,10 @@
 package io.leasefs.benchmarks.store;
 
 import io.leasefs.protocol.runtime.EventLoop;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,7 +18,13 @@ public interface FeedStore extends AutoCloseable {
 
     void createDirectory(String path) throws IOException;
 
-    void deleteDirectory(String path) throws IOException;
+    /** Deletes a file, or a directory with its contents. */
+    void deletePath(String path) throws IOException;
+
+    /** Creates a file that is durable on all replicas once the stream is closed. */
+    OutputStream createFile(String path) throws IOException;
+
+    PositionalReader openPositionalReader(String path) throws IOException;
 
     InputStream openFile(String path) throws IOException;
 
@@ -28,6 +36,12 @@ public interface FeedStore extends AutoCloseable {
 
     @Override
     void close() throws IOException;
+
+    /** An open file. Thread-safe. */
+    interface PositionalReader extends Closeable {
+        /** Fills {@code buffer} with the bytes at file offset {@code offset}. */
+        void readFully(long offset, byte[] buffer) throws IOException;
+    }
 
     /** Confined to its event loop. */
     interface Client {

@@ -4,6 +4,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -104,13 +105,47 @@ public final class HadoopStore implements FeedStore {
     }
 
     @Override
-    public void deleteDirectory(String path) throws IOException {
+    public void deletePath(String path) throws IOException {
         fileSystem.delete(new Path(path), true);
     }
 
     @Override
     public InputStream openFile(String path) throws IOException {
         return fileSystem.open(new Path(path));
+    }
+
+    @Override
+    public OutputStream createFile(String path) throws IOException {
+        return createSyncedFile(fileSystem, new Path(path));
+    }
+
+    private static FSDataOutputStream createSyncedFile(FileSystem clientFileSystem, Path hadoopPath)
+            throws IOException {
+        // Without SYNC_BLOCK, HDFS syncs a block neither when it fills up nor when the file is closed.
+        return clientFileSystem.create(
+                hadoopPath,
+                FsPermission.getFileDefault(),
+                EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
+                WRITE_BUFFER_BYTES,
+                clientFileSystem.getDefaultReplication(hadoopPath),
+                clientFileSystem.getDefaultBlockSize(hadoopPath),
+                null);
+    }
+
+    @Override
+    public PositionalReader openPositionalReader(String path) throws IOException {
+        FSDataInputStream input = fileSystem.open(new Path(path));
+        return new PositionalReader() {
+            @Override
+            public void readFully(long offset, byte[] buffer) throws IOException {
+                input.readFully(offset, buffer, 0, buffer.length);
+            }
+
+            @Override
+            public void close() throws IOException {
+                input.close();
+            }
+        };
     }
 
     @Override
@@ -139,17 +174,8 @@ public final class HadoopStore implements FeedStore {
 
         HadoopWriter(EventLoop loop, FileSystem clientFileSystem, String path) throws IOException {
             this.loop = loop;
-            Path hadoopPath = new Path(path);
             data = new FeedData(path);
-            // Without SYNC_BLOCK, HDFS does not sync the tail of a block that fills up between two hsync calls.
-            output = clientFileSystem.create(
-                    hadoopPath,
-                    FsPermission.getFileDefault(),
-                    EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
-                    WRITE_BUFFER_BYTES,
-                    clientFileSystem.getDefaultReplication(hadoopPath),
-                    clientFileSystem.getDefaultBlockSize(hadoopPath),
-                    null);
+            output = createSyncedFile(clientFileSystem, new Path(path));
             output.hsync();
         }
 

@@ -9,6 +9,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.SocketNetwork;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class LeaseFsStore implements FeedStore {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientConfig config;
-    private final LeaseFsClient readingClient;
+    private final LeaseFsClient blockingClient;
     private final List<AsyncClient> writingClients = new ArrayList<>();
     private final List<SocketNetwork> networks = new ArrayList<>();
 
@@ -36,7 +37,7 @@ public final class LeaseFsStore implements FeedStore {
 
     public LeaseFsStore(ClientConfig config) {
         this.config = config;
-        readingClient = LeaseFsClient.connect(config);
+        blockingClient = LeaseFsClient.connect(config);
     }
 
     @Override
@@ -50,35 +51,56 @@ public final class LeaseFsStore implements FeedStore {
 
     @Override
     public long probeChunkSize(String path) throws IOException {
-        readingClient.createFile(path).close();
-        return readingClient.getStatus(path).chunkSizeBytes();
+        blockingClient.createFile(path).close();
+        return blockingClient.getStatus(path).chunkSizeBytes();
     }
 
     @Override
     public void createDirectory(String path) throws IOException {
-        readingClient.createDirectory(path, false);
+        blockingClient.createDirectory(path, false);
     }
 
     @Override
-    public void deleteDirectory(String path) throws IOException {
-        readingClient.deletePath(path, true);
+    public void deletePath(String path) throws IOException {
+        blockingClient.deletePath(path, true);
     }
 
     @Override
     public InputStream openFile(String path) throws IOException {
-        return readingClient.openFile(path);
+        return blockingClient.openFile(path);
+    }
+
+    @Override
+    public OutputStream createFile(String path) throws IOException {
+        return blockingClient.createFile(path);
+    }
+
+    @Override
+    public PositionalReader openPositionalReader(String path) throws IOException {
+        LeaseFsInputStream input = blockingClient.openFile(path);
+        return new PositionalReader() {
+            @Override
+            public void readFully(long offset, byte[] buffer) throws IOException {
+                input.readFully(offset, buffer, 0, buffer.length);
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
     }
 
     @Override
     public InputStream followFile(String path, CompletableFuture<?> closed) throws IOException {
-        LeaseFsInputStream input = readingClient.openFile(path);
+        LeaseFsInputStream input = blockingClient.openFile(path);
         input.setFollowing(true);
         return input;
     }
 
     @Override
     public OptionalLong getChunkCount(String path) throws IOException {
-        return OptionalLong.of(readingClient.getStatus(path).chunkCount());
+        return OptionalLong.of(blockingClient.getStatus(path).chunkCount());
     }
 
     @Override
@@ -88,7 +110,7 @@ public final class LeaseFsStore implements FeedStore {
                 .completeOnTimeout(false, CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
         networks.forEach(SocketNetwork::close);
-        readingClient.close();
+        blockingClient.close();
     }
 
     private final class LeaseFsWriter implements Writer {

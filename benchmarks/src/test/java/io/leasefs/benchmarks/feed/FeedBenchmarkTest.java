@@ -6,10 +6,12 @@ import io.leasefs.benchmarks.fault.Fault;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedData;
 import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.benchmarks.stream.ZipfReadLoad;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -120,7 +122,7 @@ class FeedBenchmarkTest {
                 1,
                 1,
                 drainTimeout);
-        return FeedBenchmark.runBenchmark(store, workload, faults, List::of, recorder);
+        return FeedBenchmark.runBenchmark(store, workload, ZipfReadLoad.NONE, faults, List::of, recorder);
     }
 
     private static final class MemoryStore implements FeedStore {
@@ -152,6 +154,16 @@ class FeedBenchmarkTest {
         }
 
         @Override
+        public PositionalReader openPositionalReader(String path) {
+            throw new UnsupportedOperationException("feeds are read sequentially");
+        }
+
+        @Override
+        public OutputStream createFile(String path) {
+            throw new UnsupportedOperationException("feeds are written through a client");
+        }
+
+        @Override
         public InputStream followFile(String path, CompletableFuture<?> closed) {
             closed.join();
             return openFile(path);
@@ -171,7 +183,7 @@ class FeedBenchmarkTest {
         public void createDirectory(String path) {}
 
         @Override
-        public void deleteDirectory(String path) {}
+        public void deletePath(String path) {}
 
         @Override
         public void close() {}
