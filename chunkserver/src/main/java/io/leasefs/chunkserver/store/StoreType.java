@@ -11,7 +11,7 @@ public enum StoreType {
     /** One file per replica. */
     FILE;
 
-    public static final StoreType DEFAULT = FILE;
+    public static final StoreType DEFAULT = LOG;
 
     /** Parses the result of {@link #toString}. */
     public static StoreType parseName(String name) {

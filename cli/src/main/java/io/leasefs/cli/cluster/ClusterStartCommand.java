@@ -26,7 +26,7 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
 
-    @Option(names = "--store", paramLabel = "TYPE", description = "The chunk store, log or file (default: file).")
+    @Option(names = "--store", paramLabel = "TYPE", description = "The chunk store, log or file (default: log).")
     Optional<String> storeName = Optional.empty();
 
     @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The most bytes in a chunk (default: 64MiB).")
