@@ -117,6 +117,11 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (code == ErrorCode.NOT_LEADER) {
             handleNotLeader(peer, response.getLeaderAddress());
             probePeers(TICK_NANOS);
+        } else if (response.hasClusterStatus()
+                && !response.getClusterStatus().getServer().getIsLeader()) {
+            // Any server answers a status request, but only a leader's answer describes the cluster.
+            handleNotLeader(peer, response.getClusterStatus().getServer().getLeaderAddress());
+            probePeers(TICK_NANOS);
         } else if (code != ErrorCode.UNAVAILABLE) {
             calls.remove(call);
             if (!call.result.complete(response) && call.lateResultHandler != null) {

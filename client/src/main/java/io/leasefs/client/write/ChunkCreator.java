@@ -48,6 +48,7 @@ final class ChunkCreator implements WriterChunk.Listener {
     private EventLoop.@Nullable Timer timer;
     private @Nullable CompletableFuture<MetadataResponse> allocation;
     private boolean isBusy;
+    private boolean isDelayRequested;
     private boolean isLogging;
     private boolean isStopped;
 
@@ -78,8 +79,9 @@ final class ChunkCreator implements WriterChunk.Listener {
         group.getLoop().handleResult(allocation, response -> createReplicas(response.getPipeline()), this::failAttempt);
     }
 
-    /** Delays the next attempt, for longer each time until {@link #resetBackoff}. No effect during an attempt. */
+    /** Delays the next attempt, for longer each time until {@link #resetBackoff}. */
     void delayNextAttempt() {
+        isDelayRequested = isBusy;
         if (!isBusy) {
             isBusy = true;
             timer = backoff.scheduleRetry(() -> {
@@ -97,6 +99,7 @@ final class ChunkCreator implements WriterChunk.Listener {
     }
 
     void resetBackoff() {
+        isDelayRequested = false;
         backoff.reset();
     }
 
@@ -180,6 +183,9 @@ final class ChunkCreator implements WriterChunk.Listener {
             pendingChunk = null;
             isLogging = false;
             isBusy = false;
+            if (isDelayRequested) {
+                delayNextAttempt();
+            }
             listener.onChunkLogged(chunk);
         }
     }
