@@ -15,16 +15,20 @@ import org.jspecify.annotations.Nullable;
 /** The placement policy: which servers get a new replica, and which one gives up a surplus replica. */
 public final class ReplicaPlacer<C extends PlacementCandidate> {
     private final CandidatePool<C> pool;
-    private final int candidateCount;
+    private final List<C> candidates;
 
     /** @param candidates the servers that can store a new replica now */
     public ReplicaPlacer(List<C> candidates) {
-        candidateCount = candidates.size();
+        this.candidates = candidates;
         pool = new CandidatePool<>(candidates);
     }
 
     public boolean canPlacePipeline() {
-        return candidateCount >= Protocols.REPLICA_COUNT;
+        return candidates.size() >= Protocols.REPLICA_COUNT;
+    }
+
+    public boolean hasCandidateOtherThan(C server) {
+        return candidates.stream().anyMatch(candidate -> !candidate.equals(server));
     }
 
     /**

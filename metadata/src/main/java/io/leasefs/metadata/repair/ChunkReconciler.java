@@ -2,6 +2,7 @@ package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.repair.CopyRequest.Source;
@@ -92,6 +93,31 @@ final class ChunkReconciler {
         countUnknownReplicas(chunkId, unknownReplicas);
     }
 
+    /**
+     * Tries to copy a sealed chunk whose holders are all silent but one.
+     *
+     * @return whether the chunk is in that state, and the view and the other servers allow a copy
+     */
+    boolean copyLastResponsiveReplica(ChunkId chunkId, CopyAttempts attempts) {
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        if (file == null || !isViewComplete.getAsBoolean()) {
+            return false;
+        }
+        var census = new SealedChunkCensus(
+                file, chunkId.chunkIndex(), scope.replicas().getReplicas(chunkId));
+        List<ReportStream> holders = new ArrayList<>(census.currentHolders);
+        holders.addAll(census.expectedHolders);
+        if (!holders.removeIf(holder -> !holder.isResponsive())
+                || holders.size() != 1
+                || !scope.directory()
+                        .getPlacer()
+                        .hasCandidateOtherThan(holders.getFirst().getServer())) {
+            return false;
+        }
+        startCopy(chunkId, census, holders, attempts);
+        return true;
+    }
+
     private void removeReplicasOfDeletedFile(ChunkId chunkId, ChunkReplicas replicas) {
         for (TrackedReplica replica : replicas.trackedReplicas()) {
             // A fence, unlike a delete, needs no complete view and tells the writer that its lease is lost.
@@ -142,7 +168,9 @@ final class ChunkReconciler {
     }
 
     private void removeExcessReplicas(ChunkId chunkId, SealedChunkCensus census) {
-        if (census.invalidReplicas.isEmpty() && census.currentHolders.size() <= census.requiredCount) {
+        if (census.invalidReplicas.isEmpty()
+                && census.unsealedReplicas.isEmpty()
+                && census.currentHolders.size() <= census.requiredCount) {
             return;
         }
         List<ServerState> confirmedHolders = new ArrayList<>();
@@ -163,6 +191,8 @@ final class ChunkReconciler {
             excessHolders.add(surplusHolder.getStream());
         }
         census.invalidReplicas.forEach(replica -> excessHolders.add(replica.stream()));
+        // A server that cannot store the seal, as on a full disk, would otherwise be sent it forever.
+        census.unsealedReplicas.forEach(replica -> excessHolders.add(replica.stream()));
         excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
     }
 
@@ -206,7 +236,7 @@ final class ChunkReconciler {
         List<ServerState> excludedServers = new ArrayList<>();
         census.unknownReplicas.forEach(
                 replica -> excludedServers.add(replica.stream().getServer()));
-        for (TrackedReplica replica : census.invalidReplicas) {
+        for (TrackedReplica replica : Iterables.concat(census.invalidReplicas, census.unsealedReplicas)) {
             if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
                 excludedServers.add(replica.stream().getServer());
             }

@@ -9,11 +9,14 @@ import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Decides when the {@link ChunkReconciler} looks at which chunk. An event has its chunk reconciled promptly, but no
@@ -37,6 +40,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final DeletedFileQueue deletedFiles;
     private final PendingDeletes deletes;
     private final ChunkReconciler reconciler;
+    private final DelayedCloses delayedCloses;
     private final LinkedHashSet<ChunkId> changedChunks = new LinkedHashSet<>();
     private boolean isStepScheduled;
     private boolean isClosed;
@@ -50,10 +54,21 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         deletes = new PendingDeletes(scope);
         reconciler = new ChunkReconciler(
                 scope, isViewComplete, queue, deletes, copies, () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
+        delayedCloses = new DelayedCloses(scope, reconciler);
     }
 
     public void close() {
         isClosed = true;
+        delayedCloses.redirectCloses();
+    }
+
+    /** Passes on the response to a committed close, after a delay if {@link DelayedCloses} requires one. */
+    public void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        if (isClosed) {
+            callback.accept(response);
+        } else {
+            delayedCloses.answerClose(lease, response, callback);
+        }
     }
 
     public void reconcileChunk(ChunkId chunkId) {
@@ -102,6 +117,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         if (!isViewComplete.getAsBoolean()) {
             return;
         }
+        delayedCloses.advanceCloses();
         visitQueue(MAX_QUEUED_CHUNKS_PER_TICK);
         deletedFiles.visitChunks(MAX_DELETED_CHUNKS_PER_TICK, this::reconcileChunk);
         if (queue.needsRefill() || deletedFiles.needsRefill()) {

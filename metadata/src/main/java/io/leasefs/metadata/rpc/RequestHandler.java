@@ -105,7 +105,11 @@ final class RequestHandler {
             return;
         }
         sessionMonitor.renewSession(request.getSessionId());
-        editBatcher.proposeEdit(Edit.newBuilder().setClientEdit(request).build(), callback);
+        editBatcher.proposeEdit(
+                Edit.newBuilder().setClientEdit(request).build(),
+                request.hasClose()
+                        ? response -> storage.answerClose(request.getClose().getLease(), response, callback)
+                        : callback);
     }
 
     private MetadataResponse addSessionSettings(MetadataResponse response) {

@@ -23,6 +23,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResults;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.LogPosition;
@@ -142,6 +143,10 @@ final class StorageLeader implements ReportListener {
 
     void revisitChunk(ChunkId chunkId) {
         repair.reconcileChunk(chunkId);
+    }
+
+    void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        repair.answerClose(lease, response, callback);
     }
 
     void verifyReplica(ReportBadReplica request) {

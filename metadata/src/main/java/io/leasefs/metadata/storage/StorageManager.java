@@ -23,6 +23,7 @@ import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FileHealth;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ReportBadReplica;
@@ -134,6 +135,15 @@ public final class StorageManager {
 
     public FileHealth computeHealth(FileInode file) {
         return locationReader.computeHealth(file);
+    }
+
+    /** Passes on the response to a close, once no chunk of the lease that could be copied is down to one replica. */
+    public void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        if (leader == null || response.hasFailure()) {
+            callback.accept(response);
+        } else {
+            leader.answerClose(lease, response, callback);
+        }
     }
 
     /** Has the replica verified. Only a leader calls it. */
