@@ -32,7 +32,7 @@ final class LivenessChecker {
     LivenessChecker(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         this.workload = workload;
-        inspector = new ReplicaInspector(cluster, workload.getFiles());
+        inspector = new ReplicaInspector(cluster, workload.getFiles()::recordBytes);
         client = cluster.createClient(config -> config.withOperationTimeout(SERVICE_TIMEOUT));
     }
 

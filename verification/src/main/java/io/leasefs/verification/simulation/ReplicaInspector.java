@@ -23,21 +23,26 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the replicas on the chunk servers with the committed files, without asking a metadata server. */
-final class ReplicaInspector {
+public final class ReplicaInspector {
+    /** Checks the bytes that one replica holds from a file offset on. */
+    public interface ByteChecker {
+        void checkBytes(long fileId, long offset, byte[] bytes);
+    }
+
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
     private final SimulatedCluster cluster;
-    private final FileHistory files;
+    private final ByteChecker byteChecker;
     private final SimulatedProcess process;
 
-    ReplicaInspector(SimulatedCluster cluster, FileHistory files) {
+    public ReplicaInspector(SimulatedCluster cluster, ByteChecker byteChecker) {
         this.cluster = cluster;
-        this.files = files;
+        this.byteChecker = byteChecker;
         process = cluster.getNetwork().addHost("inspector").startProcess();
     }
 
     /** Describes a deviation from three intact replicas of every nonempty chunk and no other replica. */
-    Optional<String> findDeviation() {
+    public Optional<String> findDeviation() {
         var liveChunkIds = new TreeSet<ChunkId>();
         for (FileInode file : cluster.listFiles()) {
             for (int chunkIndex = 0; chunkIndex < file.chunkCount(); chunkIndex++) {
@@ -128,7 +133,8 @@ final class ReplicaInspector {
                     int length = (int) (Math.min(endOffset, Packets.getEndOffset(payload, index)) - offset);
                     if (packetStart <= offset && length > 0) {
                         int dataIndex = index + Packets.HEADER_BYTES + (int) (offset - packetStart);
-                        files.recordBytes(chunkId.fileId(), offset, ByteBufUtil.getBytes(payload, dataIndex, length));
+                        byteChecker.checkBytes(
+                                chunkId.fileId(), offset, ByteBufUtil.getBytes(payload, dataIndex, length));
                         offset += length;
                     }
                     index += packetLength;

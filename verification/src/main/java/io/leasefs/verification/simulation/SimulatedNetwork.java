@@ -120,6 +120,12 @@ public final class SimulatedNetwork {
         return addRule(MessageRule.Action.CORRUPT, predicate.and(envelope -> envelope.payloadLength() > 0));
     }
 
+    /** Ends every rule, and releases the held messages. */
+    public void removeRules() {
+        rules.clear();
+        wakeChannels();
+    }
+
     /** Calls {@code observer} after each send, also into a connection that was reset. It may inject faults. */
     public void observeSends(Consumer<Envelope> observer) {
         sendObservers.add(observer);

@@ -1,0 +1,110 @@
+package io.leasefs.verification.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.verification.simulation.ReplicaInspector;
+import io.leasefs.verification.simulation.SimulatedChunkServer;
+import io.leasefs.verification.simulation.SimulatedClient;
+import io.leasefs.verification.simulation.SimulatedCluster;
+import io.leasefs.verification.simulation.SimulatedDisk;
+import io.leasefs.verification.simulation.SimulatedLogGroup;
+import io.leasefs.verification.simulation.SimulatedLogMember;
+import io.leasefs.verification.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The checks that end every scenario: flushed bytes read back exactly, no reader saw bytes that vanished or changed, no
+ * file had two writers, and nothing stays stuck once the faults end.
+ */
+final class GuaranteeChecker {
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final SimulatedCluster cluster;
+    private final Map<Long, Recording> recordingsByFileId = new LinkedHashMap<>();
+    private final Map<Long, Long> heldEpochsByFileId = new HashMap<>();
+
+    GuaranteeChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        cluster.observeEdits(this::checkSingleWriter);
+    }
+
+    void addRecording(Recording recording) {
+        recordingsByFileId.put(recording.getFileId(), recording);
+    }
+
+    void checkGuarantees() throws IOException {
+        endFaults();
+        for (Recording recording : recordingsByFileId.values()) {
+            if (recording.getClient().isAlive()) {
+                cluster.waitUntil(recording.startClose()::isDone, CONVERGENCE_TIMEOUT);
+            }
+        }
+        cluster.waitUntil(
+                () -> cluster.getCommittedState().getOpenFiles().getOpenFileCount() == 0, CONVERGENCE_TIMEOUT);
+
+        SimulatedClient client = cluster.createClient();
+        for (FileInode file : cluster.listFiles()) {
+            String path = cluster.getCommittedState().getNamespace().describeInode(file);
+            recordingsByFileId.get(file.id()).checkContent(client.readFile(path));
+        }
+        checkReplicas();
+
+        SimulatedLogGroup logGroup = cluster.getLogGroup();
+        cluster.waitUntil(() -> logGroup.getMembers().stream()
+                .allMatch(member -> member.getAppliedIndex() == logGroup.getCommitIndex()));
+        logGroup.checkMembersAgree();
+    }
+
+    /** A grant must follow the close or recovery of the previous lease, unless it is the result of a retry. */
+    private void checkSingleWriter(Edit edit, MetadataResponse response) {
+        if (response.getEditResult().hasLease()) {
+            FileLease lease = response.getEditResult().getLease().getLease();
+            assertThat(heldEpochsByFileId.computeIfAbsent(lease.getFileId(), _ -> lease.getEpoch()))
+                    .as("the lease epoch of file %d", lease.getFileId())
+                    .isEqualTo(lease.getEpoch());
+        } else if (edit.hasFinishRecovery() && !response.hasFailure()) {
+            heldEpochsByFileId.remove(edit.getFinishRecovery().getFileId());
+        } else if (edit.getClientEdit().hasClose() && !response.hasFailure()) {
+            heldEpochsByFileId.remove(edit.getClientEdit().getClose().getLease().getFileId());
+        }
+    }
+
+    private void endFaults() {
+        cluster.getNetwork().removeRules();
+        cluster.removePartitions();
+        cluster.getNodes().forEach(SimulatedNode::resumeProcess);
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks().forEach(SimulatedDisk::clearTransientFaults);
+        }
+        for (SimulatedLogMember member : cluster.getLogGroup().getMembers()) {
+            member.reconnectToMembers();
+            member.setApplyStalled(false);
+            member.setFull(false);
+        }
+        cluster.getServers().forEach(SimulatedNode::startProcess);
+    }
+
+    /** Waits for three intact replicas of every chunk and no other replica, and compares the bytes of each. */
+    private void checkReplicas() {
+        var inspector = new ReplicaInspector(
+                cluster,
+                (fileId, offset, bytes) -> recordingsByFileId.get(fileId).checkBytes(offset, bytes));
+        long deadlineNanos = cluster.getScheduler().getNanoTime() + CONVERGENCE_TIMEOUT.toNanos();
+        for (Optional<String> deviation = inspector.findDeviation();
+                deviation.isPresent();
+                deviation = inspector.findDeviation()) {
+            assertThat(cluster.getScheduler().getNanoTime()).as(deviation.get()).isLessThan(deadlineNanos);
+            cluster.runFor(POLL_INTERVAL);
+        }
+    }
+}
