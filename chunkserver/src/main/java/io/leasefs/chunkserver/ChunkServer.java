@@ -127,7 +127,7 @@ public final class ChunkServer {
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())
                 .build();
-        var commandProcessor = new CommandProcessor(loop, volumes, replicaManager, copier, scrubber);
+        var commandProcessor = new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService);
         return new ReportService(loop, network, identity, volumes, table, pipelineService, commandProcessor);
     }
 }

@@ -12,7 +12,9 @@ import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The accepting side of {@code Protocols.PIPELINE}, and the state that its connections share on the server's loop. */
 public final class PipelineService {
@@ -24,7 +26,8 @@ public final class PipelineService {
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
 
-    int writeStreamCount;
+    final Set<ReplicaWriteStream> writeStreams = new LinkedHashSet<>();
+    private long decommissionId;
 
     /** Rises with each {@link #drainActiveLeases}, so that a stream records its lease once per period. */
     long activityPeriod;
@@ -53,7 +56,17 @@ public final class PipelineService {
     }
 
     public int getWriteStreamCount() {
-        return writeStreamCount;
+        return writeStreams.size();
+    }
+
+    public long getDecommissionId() {
+        return decommissionId;
+    }
+
+    /** While {@code newDecommissionId} is nonzero, every write stream fails, which moves its writer to other servers. */
+    public void setDecommissionId(long newDecommissionId) {
+        decommissionId = newDecommissionId;
+        List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfDecommissioned);
     }
 
     /** Returns the leases under which this server, as a head, received packets since the previous call. */

@@ -59,11 +59,15 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         this.streamId = streamId;
         this.create = create;
         this.chunkId = new ChunkId(create.getFileId(), create.getChunkIndex());
-        service.writeStreamCount++;
     }
 
     /** Creates the local replica and the downstream ones in parallel. */
     void createReplicas() {
+        service.writeStreams.add(this);
+        failIfDecommissioned();
+        if (isClosed) {
+            return;
+        }
         try {
             validateCreate();
         } catch (LeaseFsException e) {
@@ -84,6 +88,13 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                 service.replicaManager.createReplica(header, create.getCapacityBytes(), this::failStream),
                 this::attachReplica,
                 this::failLocally);
+    }
+
+    void failIfDecommissioned() {
+        if (service.getDecommissionId() != 0) {
+            failLocally(LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE, "chunk server %s is decommissioned", service.localEndpoint.getAddress()));
+        }
     }
 
     void appendPackets(ByteBuf packets) {
@@ -154,7 +165,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             return;
         }
         isClosed = true;
-        service.writeStreamCount--;
+        service.writeStreams.remove(this);
         session.removeStream(streamId);
         if (downstream != null) {
             downstream.close();

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.report;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
@@ -45,17 +46,24 @@ public final class CommandProcessor {
     private final ReplicaManager replicaManager;
     private final ReplicaCopier copier;
     private final Scrubber scrubber;
+    private final PipelineService pipelineService;
     private final Queue<DeferredCommand> deferredCommands = new ArrayDeque<>();
     private int runningCount;
     private boolean isChangingTerm = true;
 
     public CommandProcessor(
-            EventLoop loop, VolumeSet volumes, ReplicaManager replicaManager, ReplicaCopier copier, Scrubber scrubber) {
+            EventLoop loop,
+            VolumeSet volumes,
+            ReplicaManager replicaManager,
+            ReplicaCopier copier,
+            Scrubber scrubber,
+            PipelineService pipelineService) {
         this.loop = loop;
         this.volumes = volumes;
         this.replicaManager = replicaManager;
         this.copier = copier;
         this.scrubber = scrubber;
+        this.pipelineService = pipelineService;
         // Deferred, so that the replicas of a failed volume are removed first.
         volumes.addChangeListener(_ -> loop.execute(this::tryFinishTermChange));
     }
@@ -95,6 +103,9 @@ public final class CommandProcessor {
 
     private void runCommand(ReportConnection connection, ReportCommand command) {
         connection.acknowledgeTerm(command.getTerm());
+        if (command.hasDecommissionId()) {
+            pipelineService.setDecommissionId(command.getDecommissionId());
+        }
         for (SealReplica seal : command.getSealsList()) {
             runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal));
         }

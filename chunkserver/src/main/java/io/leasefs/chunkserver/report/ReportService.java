@@ -66,6 +66,7 @@ public final class ReportService {
         return volumes.describeUsage()
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .setReplicaCount(table.getReplicaCount())
+                .setDecommissionId(pipelineService.getDecommissionId())
                 .build();
     }
 

@@ -20,6 +20,8 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             AdminStatusCommand.class,
+            AdminCommand.DecommissionCommand.class,
+            AdminCommand.RecommissionCommand.class,
             AdminCommand.RemoveServerCommand.class,
             AdminCommand.DeclareDeadCommand.class,
             AdminCommand.AcceptDataLossCommand.class,
@@ -51,6 +53,30 @@ public final class AdminCommand {
                     throw LeaseFsException.fromFailure(response.getFailure());
                 }
             }
+        }
+    }
+
+    @Command(
+            name = "decommission",
+            description = "Move all writers and replicas off a chunk server. `admin status` says when it is drained.")
+    static final class DecommissionCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+        String name;
+
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setDecommissionServerName(name);
+        }
+    }
+
+    @Command(name = "recommission", description = "Return a decommissioned chunk server to service.")
+    static final class RecommissionCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+        String name;
+
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setRecommissionServerName(name);
         }
     }
 

@@ -97,7 +97,10 @@ final class AdminStatusCommand extends Subcommand {
                     server.getName(),
                     server.getEndpoint().getAddress(),
                     server.getFailureDomain(),
-                    Ascii.toLowerCase(server.getState().name()),
+                    Ascii.toLowerCase(server.getState().name()
+                            + (server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE
+                                    ? ""
+                                    : "," + server.getDecommission().name())),
                     Long.toString(server.getReplicaCount()),
                     ByteCounts.formatRounded(server.getUsedBytes()),
                     ByteCounts.formatRounded(server.getAvailableBytes()),
@@ -156,6 +159,8 @@ final class AdminStatusCommand extends Subcommand {
         json.writeStringField("address", server.getEndpoint().getAddress());
         json.writeStringField("failure_domain", server.getFailureDomain());
         json.writeStringField("state", Ascii.toLowerCase(server.getState().name()));
+        json.writeStringField(
+                "decommission", Ascii.toLowerCase(server.getDecommission().name()));
         json.writeNumberField("replica_count", server.getReplicaCount());
         json.writeNumberField("capacity_bytes", server.getCapacityBytes());
         json.writeNumberField("used_bytes", server.getUsedBytes());

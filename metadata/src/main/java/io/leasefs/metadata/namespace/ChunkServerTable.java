@@ -1,6 +1,10 @@
 package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.wire.SetDecommission;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,9 +30,44 @@ public final class ChunkServerTable {
         return serversByName.get(name);
     }
 
+    public ChunkServerRecord getServerByName(String name) throws LeaseFsException {
+        ChunkServerRecord server = findServerByName(name);
+        if (server == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "no chunk server is registered as %s", name);
+        }
+        return server;
+    }
+
     /** Returns a live view in storage id order. */
     public Collection<ChunkServerRecord> getServers() {
         return Collections.unmodifiableCollection(serversByStorageId.values());
+    }
+
+    void registerServer(ChunkServerRecord server) {
+        ChunkServerRecord nameOwner = findServerByName(server.getName());
+        putServer(server.toBuilder()
+                .setDecommissionId(nameOwner == null ? 0 : nameOwner.getDecommissionId())
+                .build());
+    }
+
+    void setDecommission(SetDecommission edit) throws LeaseFsException {
+        ChunkServerRecord server = getServerByName(edit.getName());
+        boolean isStart = edit.getDecommissionId() != 0;
+        if (isStart == (server.getDecommissionId() != 0)) {
+            return;
+        }
+        long remainingCount = getServers().stream()
+                .filter(other -> !other.equals(server) && !other.getIsDead() && other.getDecommissionId() == 0)
+                .count();
+        if (isStart && remainingCount < Protocols.REPLICA_COUNT) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_ENOUGH_SERVERS,
+                    "decommissioning %s would leave %d chunk servers in service, and a chunk needs %d",
+                    edit.getName(),
+                    remainingCount,
+                    Protocols.REPLICA_COUNT);
+        }
+        putServer(server.toBuilder().setDecommissionId(edit.getDecommissionId()).build());
     }
 
     void putServer(ChunkServerRecord server) {

@@ -157,7 +157,8 @@ public final class MetadataState {
             case END_SESSION_ID -> endSession(edit.getEndSessionId());
             case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
             case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
-            case REGISTER_SERVER -> chunkServers.putServer(edit.getRegisterServer());
+            case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer());
+            case SET_DECOMMISSION -> chunkServers.setDecommission(edit.getSetDecommission());
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
             case REMOVE_STORAGE_ID -> chunkServers.removeServer(edit.getRemoveStorageId());
             case RAISE_GENERATION -> {

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.namespace.FileInode;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Compares one chunk's reported replicas with the committed log and sends the commands that reduce the difference.
@@ -89,6 +91,8 @@ final class ChunkReconciler {
                 removeExcessReplicas(chunkId, census);
                 updateQueue(chunkId, census, mayCopy);
             }
+        } else {
+            removeUnmatchedReplicas(chunkId, file, replicas.trackedReplicas());
         }
         countUnknownReplicas(chunkId, unknownReplicas);
     }
@@ -107,6 +111,7 @@ final class ChunkReconciler {
                 file, chunkId.chunkIndex(), scope.replicas().getReplicas(chunkId));
         List<ReportStream> holders = new ArrayList<>(census.currentHolders);
         holders.addAll(census.expectedHolders);
+        holders.addAll(census.drainingHolders);
         if (!holders.removeIf(holder -> !holder.isResponsive())
                 || holders.size() != 1
                 || !scope.directory()
@@ -141,15 +146,31 @@ final class ChunkReconciler {
     /** Deletes the empty replicas of a creation attempt that can no longer be logged. */
     private void removeUnloggedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         for (TrackedReplica replica : replicas) {
-            if (isViewComplete.getAsBoolean()
-                    && replica.getState() == ReplicaState.UNSEALED
-                    && !replica.hasData()
-                    && replica.report().getPipelineId() != 0
-                    && file.hasEpochEnded(replica.getVersion())
-                    && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
-                deletes.requestDelete(
-                        replica.stream(), chunkId, replica.report().getPipelineId());
+            if (file.hasEpochEnded(replica.getVersion())) {
+                removeEmptyReplica(chunkId, replica);
             }
+        }
+    }
+
+    /** Deletes what a failed creation attempt left on a decommissioned server, because a chunk can stay open for days. */
+    private void removeUnmatchedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+        long loggedPipelineId =
+                requireNonNull(file.findOpenChunk(chunkId.chunkIndex())).getPipelineId();
+        for (TrackedReplica replica : replicas) {
+            if (replica.stream().getServer().isDecommissioned()
+                    && replica.report().getPipelineId() != loggedPipelineId) {
+                removeEmptyReplica(chunkId, replica);
+            }
+        }
+    }
+
+    private void removeEmptyReplica(ChunkId chunkId, TrackedReplica replica) {
+        if (isViewComplete.getAsBoolean()
+                && replica.getState() == ReplicaState.UNSEALED
+                && !replica.hasData()
+                && replica.report().getPipelineId() != 0
+                && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
+            deletes.requestDelete(replica.stream(), chunkId, replica.report().getPipelineId());
         }
     }
 
@@ -170,11 +191,12 @@ final class ChunkReconciler {
     private void removeExcessReplicas(ChunkId chunkId, SealedChunkCensus census) {
         if (census.invalidReplicas.isEmpty()
                 && census.unsealedReplicas.isEmpty()
+                && census.drainingHolders.isEmpty()
                 && census.currentHolders.size() <= census.requiredCount) {
             return;
         }
         List<ServerState> confirmedHolders = new ArrayList<>();
-        List<ReportStream> excessHolders = new ArrayList<>();
+        List<ReportStream> excessHolders = new ArrayList<>(census.drainingHolders);
         for (ReportStream holder : census.currentHolders) {
             if (deletes.isPending(holder.getStorageId(), chunkId)) {
                 excessHolders.add(holder);
@@ -197,20 +219,24 @@ final class ChunkReconciler {
     }
 
     private void updateQueue(ChunkId chunkId, SealedChunkCensus census, boolean mayCopy) {
-        if (census.currentHolders.size() == census.requiredCount) {
+        if (census.currentHolders.size() == census.requiredCount && census.drainingHolders.isEmpty()) {
             queue.removeChunk(chunkId);
             return;
         }
         long nowNanos = scope.getNanos();
         RepairQueue.Entry entry = queue.findEntry(chunkId);
         List<ReportStream> holders = new ArrayList<>(census.currentHolders);
+        int drainingCount = census.drainingHolders.size();
         for (ReportStream holder : census.expectedHolders) {
-            if (entry == null || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS || !holder.isResponsive()) {
+            if (holder.getServer().isDecommissioned()) {
+                drainingCount++;
+            } else if (entry == null || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS || !holder.isResponsive()) {
                 holders.add(holder);
             }
         }
         boolean needsCopy = holders.size() < census.requiredCount && (entry == null || nowNanos >= entry.graceEndNanos);
-        entry = queue.putChunk(chunkId, needsCopy ? holders.size() : RepairQueue.WATCH_LEVEL, nowNanos);
+        int level = Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
+        entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
         if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
             startCopy(chunkId, census, holders, entry.copyAttempts);
         }
@@ -218,7 +244,7 @@ final class ChunkReconciler {
 
     private void startCopy(
             ChunkId chunkId, SealedChunkCensus census, List<ReportStream> holders, CopyAttempts attempts) {
-        List<Source> currentSources = census.currentHolders.stream()
+        List<Source> currentSources = Stream.concat(census.currentHolders.stream(), census.drainingHolders.stream())
                 .filter(ReportStream::isResponsive)
                 .map(holder -> new Source(holder.getServer(), census.version))
                 .toList();

@@ -22,8 +22,11 @@ final class SealedChunkCensus {
     final long endOffset;
     final int requiredCount;
 
-    /** Current replicas on members, silent ones included. */
+    /** Current replicas on members in service, silent ones included. */
     final List<ReportStream> currentHolders = new ArrayList<>();
+
+    /** Current replicas on decommissioned members. They are sources for copies, and do not count. */
+    final List<ReportStream> drainingHolders = new ArrayList<>();
 
     /** Replicas that have not learned of the seal. */
     final List<TrackedReplica> unsealedReplicas = new ArrayList<>();
@@ -45,7 +48,7 @@ final class SealedChunkCensus {
         requiredCount = isEmpty ? 0 : Protocols.REPLICA_COUNT;
         for (ReportStream holder : replicas.sealedHolders()) {
             if (holder.getServer().isMember()) {
-                currentHolders.add(holder);
+                (holder.getServer().isDecommissioned() ? drainingHolders : currentHolders).add(holder);
             }
         }
         int generation = getEpochGeneration(isEmpty ? file.epoch() : version);

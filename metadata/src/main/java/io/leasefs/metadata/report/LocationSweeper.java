@@ -31,7 +31,7 @@ public final class LocationSweeper {
     public interface FindingListener {
         void onSweepStart();
 
-        /** Reports a sealed chunk with more or fewer sealed replicas on members than it needs. */
+        /** Reports a sealed chunk with more or fewer sealed replicas on members than it needs, or one to move. */
         void onChunkFound(ChunkId chunkId);
 
         void onDeletedFileFound(long fileId);
@@ -115,6 +115,7 @@ public final class LocationSweeper {
         private final BitSet retiredSlotSet = new BitSet();
         private final IntPredicate isSlotRetired = retiredSlotSet::get;
         private final BitSet nonMemberSlots = new BitSet();
+        private final BitSet decommissionedSlots = new BitSet();
         private final boolean collectsFindings = listener != null;
         private final IntArrayList chunkSlots = new IntArrayList();
         private int nextShardIndex;
@@ -125,6 +126,7 @@ public final class LocationSweeper {
             retiredSlots.forEach(retiredSlotSet::set);
             for (ReportStream stream : slots.getStreams()) {
                 nonMemberSlots.set(stream.slot, !stream.getServer().isMember());
+                decommissionedSlots.set(stream.slot, stream.getServer().isDecommissioned());
             }
         }
 
@@ -155,11 +157,13 @@ public final class LocationSweeper {
                     continue;
                 }
                 int replicaCount = 0;
+                boolean mustMove = false;
                 for (int index = 0; index < chunkSlots.size(); index++) {
                     replicaCount += nonMemberSlots.get(chunkSlots.getInt(index)) ? 0 : 1;
+                    mustMove |= decommissionedSlots.get(chunkSlots.getInt(index));
                 }
                 int expectedCount = file.needsReplicas(chunkIndex) ? Protocols.REPLICA_COUNT : 0;
-                if (replicaCount != expectedCount) {
+                if (replicaCount != expectedCount || mustMove) {
                     findings.chunkIds.add(new ChunkId(fileId, chunkIndex));
                 }
             }

@@ -49,7 +49,8 @@ public final class ServerDirectory {
     public ReplicaPlacer<ServerState> getPlacer() {
         if (placer == null) {
             placer = new ReplicaPlacer<>(servers.values().stream()
-                    .filter(server -> server.isResponsive && server.isMember() && hasSpace(server))
+                    .filter(server ->
+                            server.isResponsive && server.isMember() && !server.isDecommissioned() && hasSpace(server))
                     .toList());
         }
         return placer;

@@ -69,6 +69,16 @@ public final class ServerState implements PlacementCandidate {
         return registration != null && !registration.getIsDead();
     }
 
+    /** Returns the logged {@code decommission_id}, or 0. */
+    public long getDecommissionId() {
+        return registration == null ? 0 : registration.getDecommissionId();
+    }
+
+    /** Returns whether the server gets no new replica, and repair moves its replicas elsewhere. */
+    public boolean isDecommissioned() {
+        return getDecommissionId() != 0;
+    }
+
     @Override
     public long getWriteLoad() {
         return Integer.toUnsignedLong(usage.getReceivingReplicaCount()) + assignedReplicaCount;

@@ -6,6 +6,7 @@ import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.SetDecommission;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -42,6 +43,12 @@ final class AdminCommands {
                             scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
                             callback);
                 case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(callback);
+                case DECOMMISSION_SERVER_NAME ->
+                    setDecommission(
+                            request.getDecommissionServerName(),
+                            scope.loop().getRandom().nextLong() | 1,
+                            callback);
+                case RECOMMISSION_SERVER_NAME -> setDecommission(request.getRecommissionServerName(), 0, callback);
                 case OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->
                     throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
             }
@@ -51,15 +58,23 @@ final class AdminCommands {
     }
 
     private void removeServer(String name, Consumer<MetadataResponse> callback) throws LeaseFsException {
-        ChunkServerRecord server = scope.state().getChunkServers().findServerByName(name);
-        if (server == null) {
-            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "no chunk server is registered as %s", name);
-        }
+        ChunkServerRecord server = scope.state().getChunkServers().getServerByName(name);
         if (isResponsive(server)) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "chunk server %s is connected; stop it before removing it", name);
         }
         scope.proposeEdit(Edit.newBuilder().setRemoveStorageId(server.getStorageId()), callback);
+    }
+
+    private void setDecommission(String name, long decommissionId, Consumer<MetadataResponse> callback)
+            throws LeaseFsException {
+        ChunkServerRecord server = scope.state().getChunkServers().getServerByName(name);
+        scope.proposeEdit(
+                Edit.newBuilder()
+                        .setSetDecommission(SetDecommission.newBuilder()
+                                .setName(server.getName())
+                                .setDecommissionId(decommissionId)),
+                callback);
     }
 
     private void declareSilentServersDead(Consumer<MetadataResponse> callback) {

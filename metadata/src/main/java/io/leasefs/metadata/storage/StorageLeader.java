@@ -47,6 +47,7 @@ final class StorageLeader implements ReportListener {
     private final RecoveryManager recoveries;
     private final MetadataLossGuard lossGuard;
     private final AdminCommands adminCommands;
+    private final Decommissions decommissions;
     private long announcedIndex;
     private long nextAnnouncementNanos;
 
@@ -79,6 +80,7 @@ final class StorageLeader implements ReportListener {
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         adminCommands = new AdminCommands(scope, recoveries, lossGuard);
+        decommissions = new Decommissions(scope);
         announcedIndex = state.getAppliedIndex();
     }
 
@@ -115,6 +117,7 @@ final class StorageLeader implements ReportListener {
             sweeper.startPendingSweep();
         }
         announcePosition();
+        decommissions.notifyServers();
         copies.expireCopies();
         recoveries.runPeriodicWork();
         repair.runPeriodicWork();
@@ -165,6 +168,7 @@ final class StorageLeader implements ReportListener {
     void describeStorage(ClusterStatus.Builder status) {
         lossGuard.describeLoss(status);
         monitor.describeServers(status);
+        decommissions.describeDecommissions(status);
         recoveries.describeRecoveries(status);
         repair.describeRepair(status);
         status.getStorageBuilder().setIssuedCopyCount(copies.getIssuedCount());

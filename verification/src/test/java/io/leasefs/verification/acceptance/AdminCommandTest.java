@@ -59,6 +59,30 @@ class AdminCommandTest {
     }
 
     @Test
+    void decommissionsChunkServerUnderLiveRecorder() throws Exception {
+        cluster = TestCluster.startCluster(
+                ClusterSettings.DEFAULT.withMetadataServerCount(1).withChunkServerCount(4));
+        RunningCommand recorder = cluster.commands().startCommand("record", "/feed");
+        recorder.writeInput(CONTENT.generateBytes(0, 1000));
+        recorder.waitForAcknowledgement(1000);
+        List<LocalNode> pipeline = cluster.findReplicaServers("/feed", 0);
+        LocalNode server = pipeline.getFirst();
+        runAdmin("decommission", "chunk-9").assertFailure("chunk-9");
+
+        runAdmin("decommission", server.getName()).assertSuccess();
+        runAdmin("decommission", pipeline.getLast().getName()).assertFailure("would leave 2 chunk servers");
+        waitUntil("the server is drained", () -> runAdmin("status").getText().contains("live,drained"));
+        assertThat(runAdmin("status").getText()).contains("leasefs admin remove-server " + server.getName());
+        recorder.writeInput(CONTENT.generateBytes(1000, 1000));
+        recorder.waitForAcknowledgement(2000);
+        assertThat(cluster.verifyFile("/feed", CONTENT)).isEqualTo(2000);
+
+        runAdmin("recommission", server.getName()).assertSuccess();
+        assertThat(runAdmin("status", "--json").parseJson().findValuesAsText("decommission"))
+                .containsOnly("in_service");
+    }
+
+    @Test
     void acceptsDataLossOfFileThatIsStuckInRecovery() throws Exception {
         cluster = TestCluster.startCluster(
                 ClusterSettings.DEFAULT.withMetadataServerCount(1).withChunkServerCount(3));
