@@ -13,11 +13,23 @@ import java.util.function.Predicate;
 
 /** A message in transit, as observers and rules of a {@link SimulatedNetwork} see it. */
 public record Envelope(
-        Protocol<?, ?> protocol, SimulatedHost source, SimulatedHost destination, Message message, int payloadLength) {
+        Protocol<?, ?> protocol,
+        long connectionId,
+        SimulatedHost source,
+        SimulatedHost destination,
+        Message message,
+        int payloadLength) {
+
+    /** Identifies a pipeline stream, in both directions. */
+    record StreamKey(long connectionId, long streamId) {}
 
     /** Returns a predicate for the messages of class {@code type} that satisfy {@code condition}. */
     public static <M extends Message> Predicate<Envelope> matchMessage(Class<M> type, Predicate<M> condition) {
         return envelope -> type.isInstance(envelope.message) && condition.test(type.cast(envelope.message));
+    }
+
+    StreamKey getStreamKey(long streamId) {
+        return new StreamKey(connectionId, streamId);
     }
 
     /** Returns whether the message carries nothing but a sign of life. */

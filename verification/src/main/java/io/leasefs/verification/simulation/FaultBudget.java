@@ -44,6 +44,10 @@ final class FaultBudget {
         return isAllowed;
     }
 
+    boolean isDamaged(SimulatedChunkServer server) {
+        return damagedHosts.contains(server.getHost());
+    }
+
     /** Returns whether a majority holds every committed entry without {@code member}. */
     boolean canRollBackLog(SimulatedLogMember member) {
         long currentCount = logGroup.getMembers().stream()

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 
 /** Applies one fault to one node, within the {@link FaultBudget}, and ends it after a given time. */
 final class FaultInjector {
+    private record ArmedFault(FaultKind kind, int operationCount, Duration duration) {}
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
@@ -19,15 +21,19 @@ final class FaultInjector {
     private final Map<Integer, Runnable> pendingRepairs = new TreeMap<>();
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final Map<SimulatedLogMember, StoredState> logSnapshots = new HashMap<>();
+    private final Map<SimulatedChunkServer, ArmedFault> armedFaults = new HashMap<>();
     private int faultCount;
     private boolean isActive = true;
 
-    FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
+    FaultInjector(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
         this.cluster = cluster;
+        this.budget = budget;
         this.statistics = statistics;
         scheduler = cluster.getScheduler();
         network = cluster.getNetwork();
-        budget = new FaultBudget(cluster);
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks().forEach(disk -> disk.observeOperations(_ -> countDiskOperation(server)));
+        }
     }
 
     /** Saves the state to which a later rollback returns {@code node}. */
@@ -57,6 +63,11 @@ final class FaultInjector {
         statistics.countEvent("fault " + kind);
     }
 
+    /** Injects a fault into {@code server} after {@code operationCount} more changes to its disks, just before the next. */
+    void injectAtDiskOperation(FaultKind kind, SimulatedChunkServer server, int operationCount, Duration duration) {
+        armedFaults.put(server, new ArmedFault(kind, operationCount, duration));
+    }
+
     void injectDiskRemoval(SimulatedChunkServer server, SimulatedDisk disk, Duration duration) {
         scheduleRepair(damageDisk(FaultKind.DISK_REMOVAL, server, disk), duration);
         statistics.countEvent("fault " + FaultKind.DISK_REMOVAL);
@@ -76,6 +87,15 @@ final class FaultInjector {
         pendingRepairs.values().forEach(Runnable::run);
         cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+    }
+
+    private void countDiskOperation(SimulatedChunkServer server) {
+        ArmedFault fault = isActive && server.isAlive() ? armedFaults.remove(server) : null;
+        if (fault != null && fault.operationCount == 0) {
+            injectFault(fault.kind, server, fault.duration);
+        } else if (fault != null) {
+            injectAtDiskOperation(fault.kind, server, fault.operationCount - 1, fault.duration);
+        }
     }
 
     private void scheduleRepair(Runnable repair, Duration duration) {

@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link ProtocolMoment}, at the
- * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences}.
+ * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences}
+ * or {@link ControlPlaneFaultSequences}.
  */
 final class FaultSchedule {
     private final SimulatedCluster cluster;
@@ -24,13 +24,11 @@ final class FaultSchedule {
     private final long meanGapNanos;
     private final long maxDurationNanos;
     private final boolean sparesClients;
-    private @Nullable SimulatedChunkServer armedServer;
-    private int remainingDiskOperationCount;
 
-    FaultSchedule(SimulatedCluster cluster, RunStatistics statistics) {
+    FaultSchedule(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
-        injector = new FaultInjector(cluster, statistics);
+        injector = new FaultInjector(cluster, budget, statistics);
         sequences = new FaultSequences(cluster, injector);
         usesSequences = scheduler.drawChance(0.25);
         kinds = drawSubset(FaultKind.values(), scheduler.drawElement(List.of(0.1, 0.25, 0.5, 1.0)));
@@ -42,9 +40,6 @@ final class FaultSchedule {
                 "faults %s at %s, every %d ms, for up to %d ms",
                 kinds, moments, meanGapNanos / 1_000_000, maxDurationNanos / 1_000_000);
         cluster.getNetwork().observeSends(this::observeSend);
-        for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            server.getDisks().forEach(disk -> disk.observeOperations(_ -> observeDiskOperation(server)));
-        }
     }
 
     /** Returns whether a fault of this run can keep a live client's renewals from a serving leader. */
@@ -63,13 +58,13 @@ final class FaultSchedule {
             sequences.armLateCreate();
             sequences.dropEmptyFlushes();
         }
+        new ControlPlaneFaultSequences(cluster, injector).startSequences();
         scheduleNextFault();
     }
 
     void endFaults() {
 
         armedMoments.clear();
-        armedServer = null;
         if (scheduler.drawChance(0.2)) {
             injector.destroyServer(scheduler.drawElement(cluster.getChunkServers()));
         }
@@ -99,8 +94,11 @@ final class FaultSchedule {
         if (choice < 4 && !moments.isEmpty()) {
             armedMoments.add(scheduler.drawElement(moments));
         } else if (choice == 4 && kinds.contains(FaultKind.POWER_LOSS)) {
-            armedServer = scheduler.drawElement(cluster.getChunkServers());
-            remainingDiskOperationCount = scheduler.getRandom().nextInt(8);
+            injector.injectAtDiskOperation(
+                    scheduler.drawChance(0.7) ? FaultKind.POWER_LOSS : FaultKind.CRASH,
+                    scheduler.drawElement(cluster.getChunkServers()),
+                    scheduler.getRandom().nextInt(8),
+                    drawDuration());
         } else if (choice == 5) {
             injectPipelineFaults(scheduler.drawElement(cluster.getChunkServers()));
         } else if (choice == 7 && usesSequences) {
@@ -123,14 +121,6 @@ final class FaultSchedule {
                 injector.scheduleWhileActive(delayNanos, () -> injectAimedFault(envelope));
                 return;
             }
-        }
-    }
-
-    private void observeDiskOperation(SimulatedChunkServer server) {
-        if (server.equals(armedServer) && server.isAlive() && remainingDiskOperationCount-- == 0) {
-            armedServer = null;
-            injector.injectFault(
-                    scheduler.drawChance(0.7) ? FaultKind.POWER_LOSS : FaultKind.CRASH, server, drawDuration());
         }
     }
 

@@ -21,6 +21,8 @@ final class FaultSequences {
     private final FaultInjector injector;
     private boolean isLateCreateArmed;
     private @Nullable HeldCreate heldCreate;
+    private Envelope.@Nullable StreamKey retryStream;
+    private boolean hasRetryPackets;
 
     FaultSequences(SimulatedCluster cluster, FaultInjector injector) {
         this.cluster = cluster;
@@ -31,6 +33,7 @@ final class FaultSequences {
                 holdCreate(envelope, request.getCreate());
             }
         });
+        cluster.getNetwork().observeDeliveries(this::observeDelivery);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
             for (SimulatedDisk disk : server.getDisks()) {
                 disk.observeOperations(operation -> observeOperation(server, disk, operation));
@@ -89,6 +92,8 @@ final class FaultSequences {
             return;
         }
         isLateCreateArmed = false;
+        retryStream = null;
+        hasRetryPackets = false;
         scheduler.writeTrace("FAULT hold %s", envelope);
         MessageRule rule = cluster.getNetwork().holdMessages(envelope::equals);
         heldCreate = new HeldCreate(
@@ -101,12 +106,31 @@ final class FaultSequences {
         });
     }
 
+    private void observeDelivery(Envelope envelope) {
+        HeldCreate create = heldCreate;
+        if (create == null
+                || !envelope.destination().equals(create.server.getHost())
+                || !(envelope.message() instanceof PipelineRequest request)) {
+            return;
+        }
+        Envelope.StreamKey stream = envelope.getStreamKey(request.getStreamId());
+        if (request.hasCreate()
+                && request.getCreate().getFileId() == create.chunkId.fileId()
+                && request.getCreate().getChunkIndex() == create.chunkId.chunkIndex()) {
+            retryStream = stream;
+        } else if (request.hasAppend() && stream.equals(retryStream)) {
+            hasRetryPackets = true;
+        }
+    }
+
+    /** The first write after the packets of the successful attempt have arrived is likely to be on its disk. */
     private void observeOperation(SimulatedChunkServer server, SimulatedDisk disk, SimulatedDisk.Operation operation) {
         HeldCreate create = heldCreate;
         if (create != null
+                && hasRetryPackets
                 && create.server.equals(server)
                 && operation.type() == SimulatedDisk.Operation.Type.WRITE
-                && operation.path().startsWith(SimulatedChunkServer.getReplicaPathPrefix(create.chunkId))) {
+                && SimulatedChunkServer.isReplicaStorage(operation.path())) {
             heldCreate = null;
             injector.scheduleWhileActive(scheduler.drawLogUniform(20_000_000, 500_000_000), () -> {
                 crashWriter(create.chunkId.fileId());

@@ -48,6 +48,14 @@ final class FileHistory {
         segment.getFile().raiseVisibleLength(scheduler.getNanoTime(), length);
     }
 
+    /** A head would show a committed flush point to any reader, so it counts as visible even if no reader asks. */
+    void recordCommit(long fileId, long epoch, long flushPoint) {
+        Segment segment = getFile(fileId).getSegment(epoch);
+        if (segment.finalLength == FileModel.NOT_CLOSED) {
+            segment.getFile().raiseVisibleLength(scheduler.getNanoTime(), flushPoint);
+        }
+    }
+
     void recordLength(long fileId, long startNanos, long length) {
         FileModel file = getFile(fileId);
         checkers.forEach(checker -> checker.checkLength(file, startNanos, length));

@@ -61,7 +61,11 @@ public final class RandomizedRun {
         drawTiming(cluster);
         countProtocolSteps(cluster);
         var workload = new Workload(cluster, statistics);
-        var faults = new FaultSchedule(cluster, statistics);
+        var budget = new FaultBudget(cluster);
+        var faults = new FaultSchedule(cluster, budget, statistics);
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            new ReplicaDurabilityChecker(server, budget::isDamaged).startChecking(cluster.getNetwork());
+        }
         if (!faults.canSilenceClients()) {
             new LiveLeaseChecker(cluster).startChecking();
         }
@@ -113,7 +117,22 @@ public final class RandomizedRun {
         return Duration.ofNanos(scheduler.drawLogUniform(minNanos, maxNanos));
     }
 
+    private void countLogStoreStep(SimulatedChunkServer server, SimulatedDisk.Operation operation) {
+        SimulatedDisk.Operation.Type type = operation.type();
+        if (type == SimulatedDisk.Operation.Type.DELETE && operation.path().endsWith(".segment")) {
+            statistics.countEvent("log store segment deletions");
+        } else if (server.isAlive()
+                && type == SimulatedDisk.Operation.Type.CREATE
+                && operation.path().endsWith("checkpoint.temporary")) {
+            statistics.countEvent("log store checkpoint copies");
+        }
+    }
+
     private void countProtocolSteps(SimulatedCluster cluster) {
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks()
+                    .forEach(disk -> disk.observeOperations(operation -> countLogStoreStep(server, operation)));
+        }
         cluster.getLogGroup().observeElections(_ -> statistics.countEvent("elections"));
         cluster.observeEdits((edit, _) -> statistics.countEvent(
                 "edit " + (edit.hasClientEdit() ? edit.getClientEdit().getOperationCase() : edit.getOperationCase())));

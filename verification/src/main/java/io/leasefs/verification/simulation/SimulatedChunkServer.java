@@ -97,10 +97,6 @@ public final class SimulatedChunkServer extends SimulatedNode {
         formatDisks();
     }
 
-    static String getReplicaPathPrefix(ChunkId chunkId) {
-        return REPLICA_DIRECTORY + chunkId.fileId() + "_" + chunkId.chunkIndex() + "_";
-    }
-
     static void visitReplicaReports(ReportMessage message, BiConsumer<ChunkId, ReplicaState> visitor) {
         for (ReplicaReport replica : message.getChanges().getReplicasList()) {
             visitor.accept(new ChunkId(replica.getFileId(), replica.getChunkIndex()), replica.getState());

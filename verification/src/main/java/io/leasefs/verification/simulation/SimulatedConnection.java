@@ -47,6 +47,7 @@ final class SimulatedConnection implements Connection<Message> {
     private final SimulatedNetwork network;
     private final Scheduler scheduler;
     private final Protocol<?, ?> protocol;
+    private final long connectionId;
     private final SimulatedHost host;
     private final SimulatedConnection peer;
     private final ArrayDeque<Frame> outboundFrames = new ArrayDeque<>(4);
@@ -74,6 +75,7 @@ final class SimulatedConnection implements Connection<Message> {
         this.protocol = protocol;
         this.host = host;
         scheduler = network.getScheduler();
+        connectionId = peer != null ? peer.connectionId : network.allocateConnectionId();
         this.peer = peer != null ? peer : new SimulatedConnection(network, protocol, peerHost, host, this);
     }
 
@@ -112,7 +114,7 @@ final class SimulatedConnection implements Connection<Message> {
                             .formatted(host, protocol.name(), message.getSerializedSize(), bytes.length));
         }
         if (process != null) {
-            var envelope = new Envelope(protocol, host, peer.host, message, bytes.length);
+            var envelope = new Envelope(protocol, connectionId, host, peer.host, message, bytes.length);
             if (!isOutputClosed) {
                 queueFrame(new Frame(FrameType.MESSAGE, envelope, bytes));
             }

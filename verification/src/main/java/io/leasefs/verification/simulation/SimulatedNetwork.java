@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
     private long maxStallNanos;
     private double bitFlipProbability;
     private int highWatermarkBytes = 1 << 20;
+    private long connectionCount;
 
     public SimulatedNetwork(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -138,6 +139,10 @@ public final class SimulatedNetwork {
 
     Scheduler getScheduler() {
         return scheduler;
+    }
+
+    long allocateConnectionId() {
+        return ++connectionCount;
     }
 
     SimulatedHost getHostByAddress(String address) {

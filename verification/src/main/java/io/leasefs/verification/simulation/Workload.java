@@ -39,7 +39,7 @@ final class Workload {
         this.statistics = statistics;
         scheduler = cluster.getScheduler();
         files = new FileHistory(scheduler);
-        var acknowledgementChecker = new AcknowledgementChecker();
+        var acknowledgementChecker = new AcknowledgementChecker(files);
         cluster.getNetwork().observeSends(acknowledgementChecker::observeSend);
         files.addChecker(acknowledgementChecker);
         model = new NamespaceModel(files);
