@@ -1,5 +1,6 @@
 package io.leasefs.verification.simulation;
 
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import java.time.Duration;
@@ -23,16 +24,19 @@ final class ControlPlaneFaultSequences {
         scheduler = cluster.getScheduler();
     }
 
-    /** Enables a random subset of the sequences. */
-    void startSequences() {
+    /** Enables a random subset of the sequences. A long pause is more likely if {@code checksLiveLeases}. */
+    void startSequences(boolean checksLiveLeases) {
         if (scheduler.drawChance(ENABLE_PROBABILITY)) {
             cluster.getNetwork().observeSends(this::delayDeletionPastElection);
         }
         if (scheduler.drawChance(ENABLE_PROBABILITY)) {
             cluster.getNetwork().observeDeliveries(this::cutPowerDuringSeal);
         }
-        if (scheduler.drawChance(ENABLE_PROBABILITY)) {
+        if (scheduler.drawChance(checksLiveLeases ? 0.5 : 0.05)) {
             injector.scheduleWhileActive(scheduler.getRandom().nextLong(5_000_000_000L), this::pauseMetadataServers);
+        }
+        if (scheduler.drawChance(ENABLE_PROBABILITY)) {
+            cluster.getNetwork().observeSends(this::restartFromImageBeforeRetry);
         }
     }
 
@@ -76,15 +80,38 @@ final class ControlPlaneFaultSequences {
                     FaultKind.POWER_LOSS,
                     (SimulatedChunkServer) cluster.getNode(envelope.destination()),
                     scheduler.getRandom().nextInt(6),
-                    Duration.ofMillis(scheduler.getRandom().nextInt(5, 500)));
+                    drawRestartDelay());
         }
+    }
+
+    /** Loses the result of an edit with the power of all metadata servers, so that its retry meets a loaded image. */
+    private void restartFromImageBeforeRetry(Envelope envelope) {
+        if (envelope.message() instanceof MetadataResponse response
+                && response.hasEditResult()
+                && injector.isActive()
+                && scheduler.drawChance(0.02)) {
+            scheduler.writeTrace("FAULT hold %s", envelope);
+            MessageRule rule = cluster.getNetwork().holdMessages(envelope::equals);
+            scheduler.schedule(MAX_HOLD_TIME.toNanos(), rule::removeRule);
+            injector.scheduleWhileActive(scheduler.drawLogUniform(1_000_000, 100_000_000), () -> {
+                for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
+                    server.getLogMember().writeImageIfCurrent();
+                    injector.injectFault(FaultKind.POWER_LOSS, server, drawRestartDelay());
+                }
+            });
+        }
+    }
+
+    private Duration drawRestartDelay() {
+        return Duration.ofMillis(scheduler.getRandom().nextInt(5, 500));
     }
 
     /** No other member can take over, so the leader may resume its term after more than a lease timeout. */
     private void pauseMetadataServers() {
         long leaseTimeoutNanos =
                 cluster.getOptions().metadataSettings().leaseTimeout().toNanos();
-        Duration duration = Duration.ofNanos(scheduler.getRandom().nextLong(2 * leaseTimeoutNanos));
+        Duration duration =
+                Duration.ofNanos(scheduler.getRandom().nextLong(leaseTimeoutNanos / 2, 2 * leaseTimeoutNanos));
         cluster.getMetadataServers().forEach(server -> injector.injectFault(FaultKind.PAUSE, server, duration));
     }
 }

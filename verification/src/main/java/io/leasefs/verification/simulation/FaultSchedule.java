@@ -54,11 +54,13 @@ final class FaultSchedule {
     void startFaults() {
 
         cluster.getServers().forEach(injector::takeSnapshot);
-        if (usesSequences) {
+        if (usesSequences || scheduler.drawChance(0.25)) {
             sequences.armLateCreate();
+        }
+        if (usesSequences) {
             sequences.dropEmptyFlushes();
         }
-        new ControlPlaneFaultSequences(cluster, injector).startSequences();
+        new ControlPlaneFaultSequences(cluster, injector).startSequences(!canSilenceClients());
         scheduleNextFault();
     }
 

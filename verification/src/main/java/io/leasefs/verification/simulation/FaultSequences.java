@@ -102,6 +102,8 @@ final class FaultSequences {
                 rule);
         scheduler.schedule(drawMillis(2_000, 3_000).toNanos(), () -> {
             rule.removeRule();
+            // Most retries avoid the server, or wait behind the held request.
+            isLateCreateArmed |= heldCreate != null;
             heldCreate = null;
         });
     }

@@ -117,12 +117,11 @@ public final class RandomizedRun {
         return Duration.ofNanos(scheduler.drawLogUniform(minNanos, maxNanos));
     }
 
-    private void countLogStoreStep(SimulatedChunkServer server, SimulatedDisk.Operation operation) {
+    private void countLogStoreStep(SimulatedDisk.Operation operation) {
         SimulatedDisk.Operation.Type type = operation.type();
         if (type == SimulatedDisk.Operation.Type.DELETE && operation.path().endsWith(".segment")) {
             statistics.countEvent("log store segment deletions");
-        } else if (server.isAlive()
-                && type == SimulatedDisk.Operation.Type.CREATE
+        } else if (type == SimulatedDisk.Operation.Type.CREATE
                 && operation.path().endsWith("checkpoint.temporary")) {
             statistics.countEvent("log store checkpoint copies");
         }
@@ -130,8 +129,7 @@ public final class RandomizedRun {
 
     private void countProtocolSteps(SimulatedCluster cluster) {
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            server.getDisks()
-                    .forEach(disk -> disk.observeOperations(operation -> countLogStoreStep(server, operation)));
+            server.getDisks().forEach(disk -> disk.observeOperations(this::countLogStoreStep));
         }
         cluster.getLogGroup().observeElections(_ -> statistics.countEvent("elections"));
         cluster.observeEdits((edit, _) -> statistics.countEvent(
