@@ -128,6 +128,14 @@ public final class ChunkServer {
                 .setFailureDomain(config.failureDomain())
                 .build();
         var commandProcessor = new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService);
-        return new ReportService(loop, network, identity, volumes, table, pipelineService, commandProcessor);
+        return new ReportService(
+                loop,
+                network,
+                identity,
+                volumes,
+                table,
+                pipelineService,
+                commandProcessor,
+                settings.sliceReplicaCount());
     }
 }

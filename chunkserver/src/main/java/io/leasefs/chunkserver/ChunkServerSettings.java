@@ -10,19 +10,26 @@ import java.time.Duration;
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
  * @param maxSegmentBytes the size at which a shared log starts its next file
+ * @param sliceReplicaCount the most replicas in one slice of a full report
  */
 public record ChunkServerSettings(
         Duration scrubPeriod,
         long scrubBytesPerSecond,
         long copyBytesPerSecond,
         long writeBufferBytes,
-        long maxSegmentBytes) {
+        long maxSegmentBytes,
+        int sliceReplicaCount) {
 
     public static final ChunkServerSettings DEFAULT =
-            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 256 << 20);
+            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 256 << 20, 16_384);
 
     public ChunkServerSettings withScrubPeriod(Duration period) {
         return new ChunkServerSettings(
-                period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes);
+                period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes, sliceReplicaCount);
+    }
+
+    public ChunkServerSettings withSliceReplicaCount(int count) {
+        return new ChunkServerSettings(
+                scrubPeriod, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes, count);
     }
 }

@@ -196,8 +196,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     private void sendSlice() {
         pulledSliceCount--;
-        List<SealedReplica> replicas = table.listCurrentReplicas(lastSlicedChunkId, MAX_ITEMS_PER_MESSAGE);
-        isLastSliceSent = replicas.size() < MAX_ITEMS_PER_MESSAGE;
+        List<SealedReplica> replicas = table.listCurrentReplicas(lastSlicedChunkId, service.sliceReplicaCount);
+        isLastSliceSent = replicas.size() < service.sliceReplicaCount;
         SealedSlice.Builder slice = SealedSlice.newBuilder().setIsLast(isLastSliceSent);
         long previousFileId = 0;
         for (SealedReplica replica : replicas) {

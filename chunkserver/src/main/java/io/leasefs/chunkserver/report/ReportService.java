@@ -28,6 +28,7 @@ public final class ReportService {
     final VolumeSet volumes;
     final ReplicaTable table;
     final CommandProcessor commandProcessor;
+    final int sliceReplicaCount;
 
     private final PipelineService pipelineService;
     private final ServerHello identity;
@@ -41,7 +42,8 @@ public final class ReportService {
             VolumeSet volumes,
             ReplicaTable table,
             PipelineService pipelineService,
-            CommandProcessor commandProcessor) {
+            CommandProcessor commandProcessor,
+            int sliceReplicaCount) {
         this.loop = loop;
         this.network = network;
         this.identity = identity;
@@ -49,6 +51,7 @@ public final class ReportService {
         this.table = table;
         this.pipelineService = pipelineService;
         this.commandProcessor = commandProcessor;
+        this.sliceReplicaCount = sliceReplicaCount;
     }
 
     public void start(List<String> metadataAddresses) {

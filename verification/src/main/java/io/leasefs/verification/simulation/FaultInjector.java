@@ -17,6 +17,7 @@ final class FaultInjector {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final FaultBudget budget;
+    private final SimulatedOperator operator;
     private final RunStatistics statistics;
     private final Map<Integer, Runnable> pendingRepairs = new TreeMap<>();
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
@@ -34,6 +35,7 @@ final class FaultInjector {
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
             server.getDisks().forEach(disk -> disk.observeOperations(_ -> countDiskOperation(server)));
         }
+        operator = new SimulatedOperator(cluster);
     }
 
     /** Saves the state to which a later rollback returns {@code node}. */
@@ -146,6 +148,7 @@ final class FaultInjector {
                 network.setBitFlipProbability(0.05);
                 yield () -> network.setBitFlipProbability(0);
             }
+            case DECOMMISSION -> operator.decommissionServer(node);
             case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
             case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
                 var server = (SimulatedChunkServer) node;

@@ -22,6 +22,8 @@ enum FaultKind {
     DISK_REMOVAL(SimulatedChunkServer.class),
     DISK_WIPE(SimulatedChunkServer.class),
     DISK_ROLLBACK(SimulatedChunkServer.class),
+    /** Decommissions a server, and later recommissions it. */
+    DECOMMISSION(SimulatedChunkServer.class),
     ELECTION(SimulatedMetadataServer.class),
     /** Cuts a member off from the other members only. If it leads, it keeps acting as a leader. */
     LOG_ISOLATION(SimulatedMetadataServer.class),

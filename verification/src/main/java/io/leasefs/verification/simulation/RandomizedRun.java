@@ -98,7 +98,8 @@ public final class RandomizedRun {
                         16 << 20,
                         scheduler.drawElement(List.of(1L << 20, 64L << 20)),
                         scheduler.drawElement(List.of(256L << 10, 128L << 20)),
-                        scheduler.drawLogUniform(32 << 10, 1 << 20)),
+                        scheduler.drawLogUniform(32 << 10, 1 << 20),
+                        scheduler.drawElement(List.of(1, 4, 16_384))),
                 scheduler.drawElement(List.of(StoreType.values())));
     }
 

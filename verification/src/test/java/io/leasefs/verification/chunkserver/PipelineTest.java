@@ -30,7 +30,7 @@ final class PipelineTest {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
     private final ChunkServerFixture fixture = new ChunkServerFixture(
-            new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES, 1 << 20));
+            new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES, 1 << 20, 16_384));
 
     @Test
     void keepsAcknowledgedBytesOnEveryMemberThroughPowerLoss() {

@@ -130,6 +130,8 @@ class FailoverTest extends ScenarioFixture {
                         .getStatus()
                         .getIsOpen())
                 .isTrue();
+        // A report from the next term would also tell the old leader that it is deposed.
+        network.holdMessages(REPORT.and(matchDestination(oldLeader)));
         oldLeader.pauseProcess();
         oldLeader.getLogMember().isolateFromMembers(Duration.ofSeconds(5));
         recording.closeFile();

@@ -7,11 +7,13 @@ import static io.leasefs.verification.scenario.Messages.SLICE;
 import static io.leasefs.verification.scenario.Messages.matchDelete;
 import static io.leasefs.verification.scenario.Messages.matchDestination;
 import static io.leasefs.verification.scenario.Messages.matchReplica;
+import static io.leasefs.verification.scenario.Messages.matchReport;
 import static io.leasefs.verification.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
@@ -28,6 +30,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ReportRaceTest extends ScenarioFixture {
+    private static final int LAST_CHUNK_INDEX = 3;
+
+    /** A slice that follows the one with chunk 0. */
+    private static final Predicate<Envelope> LATER_SLICE = SLICE.and(
+            matchReport(report -> !report.getSlice().getChunkIndexesList().contains(0)));
+
     enum ReplayOrder {
         EDITS_BEFORE_REPORTS,
         EDITS_BETWEEN_REPORTS,
@@ -98,8 +106,8 @@ class ReportRaceTest extends ScenarioFixture {
 
     @Test
     void losesNoReplicaWhenPartsOfSeveralReportAttemptsInterleave() throws IOException {
-        Recording recording = writeFile(PATH, 1000);
-        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(0));
+        Recording recording = writeFileOfSeveralSlices();
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(LAST_CHUNK_INDEX));
         SimulatedChunkServer server = holders.getFirst();
         SimulatedMetadataServer leader = cluster.waitForLeader();
         Predicate<Envelope> link = matchSource(server).and(matchDestination(leader));
@@ -107,33 +115,33 @@ class ReportRaceTest extends ScenarioFixture {
         // A closed connection may lose its messages, so several attempts are held.
         int heldAttemptCount = 5;
         MessageRule heldAttempts = network.holdMessages(HELLO.and(link)).limitMatches(heldAttemptCount);
-        MessageRule heldSlice = network.holdMessages(SLICE.and(link));
+        MessageRule heldSlice = network.holdMessages(LATER_SLICE.and(link));
         for (int attempt = 0; attempt <= heldAttemptCount; attempt++) {
             int previousCount = attempt;
             network.resetConnections(server.getHost(), leader.getHost());
             waitUntil(() -> heldAttempts.getMatchCount() + heldSlice.getMatchCount() > previousCount, 10);
         }
-        assertThat(listLocations(0)).hasSameElementsAs(holders);
+        assertThat(listLocations(LAST_CHUNK_INDEX)).hasSameElementsAs(holders);
 
         List<Envelope> lateHellos = recordDeliveries(HELLO.and(link));
         heldAttempts.removeRule();
         cluster.runFor(Duration.ofMillis(5));
         assertThat(lateHellos).isNotEmpty();
-        assertThat(listLocations(0)).hasSameElementsAs(holders);
+        assertThat(listLocations(LAST_CHUNK_INDEX)).hasSameElementsAs(holders);
         heldSlice.removeRule();
         runForSeconds(40);
 
         assertThat(repairs).isEmpty();
-        assertThat(listLocations(0)).hasSameElementsAs(holders);
+        assertThat(listLocations(LAST_CHUNK_INDEX)).hasSameElementsAs(holders);
     }
 
     @Test
     void viewStaysIncompleteUntilInterruptedReportIsResent() throws IOException {
-        Recording recording = writeFile(PATH, 1000);
+        Recording recording = writeFileOfSeveralSlices();
         SimulatedChunkServer server =
                 cluster.listSealedReplicaHolders(recording.getChunkId(0)).getFirst();
         List<Envelope> repairs = recordRepairCommands();
-        MessageRule heldSlices = network.holdMessages(SLICE.and(matchSource(server)));
+        MessageRule heldSlices = network.holdMessages(LATER_SLICE.and(matchSource(server)));
         cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
         SimulatedMetadataServer leader = cluster.waitForLeader();
         runForSeconds(2);
@@ -142,8 +150,8 @@ class ReportRaceTest extends ScenarioFixture {
 
         Predicate<Envelope> link = matchSource(server).and(matchDestination(leader));
         List<Envelope> newAttempts = recordSends(HELLO.and(link));
-        MessageRule rejection = network.dropMessages(SLICE.and(link)).limitMatches(1);
-        MessageRule heldResend = network.holdMessages(SLICE.and(link));
+        MessageRule rejection = network.dropMessages(LATER_SLICE.and(link)).limitMatches(1);
+        MessageRule heldResend = network.holdMessages(LATER_SLICE.and(link));
         heldSlices.removeRule();
         waitUntil(() -> heldResend.getMatchCount() > 0, 2);
         assertThat(rejection.getMatchCount()).isOne();
@@ -195,5 +203,14 @@ class ReportRaceTest extends ScenarioFixture {
         assertThat(cluster.waitForLeader()).isEqualTo(follower);
         assertThat(listLocations(0)).hasSameElementsAs(pipeline);
         assertThat(repairs).isEmpty();
+    }
+
+    /** Starts a cluster in which every server holds every chunk of the file, and reports one per slice. */
+    private Recording writeFileOfSeveralSlices() throws IOException {
+        startCluster(ClusterOptions.DEFAULT
+                .withServerCounts(3, 3)
+                .withSettings(
+                        SETTINGS, ClusterOptions.DEFAULT.chunkServerSettings().withSliceReplicaCount(1)));
+        return writeFile(PATH, (LAST_CHUNK_INDEX + 1) * CHUNK_BYTES);
     }
 }
