@@ -64,15 +64,20 @@ public final class ChunkServerNode implements AutoCloseable {
      * @throws IOException if no directory is formatted, one is in use or belongs to another cluster or server, or the
      *     address cannot be bound
      */
-    public static ChunkServerNode start(ChunkServerConfig config) throws IOException {
+    public static ChunkServerNode start(ChunkServerConfig config, ChunkServerSettings settings) throws IOException {
         var node = new ChunkServerNode();
         try {
-            node.startServer(config);
+            node.startServer(config, settings);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
         }
+    }
+
+    /** Starts a server with the default settings. */
+    public static ChunkServerNode start(ChunkServerConfig config) throws IOException {
+        return start(config, ChunkServerSettings.DEFAULT);
     }
 
     public long getStorageId() {
@@ -91,7 +96,7 @@ public final class ChunkServerNode implements AutoCloseable {
     }
 
     /** Resources close in the reverse order of their registration. */
-    private void startServer(ChunkServerConfig config) throws IOException {
+    private void startServer(ChunkServerConfig config, ChunkServerSettings settings) throws IOException {
         List<AttachedDisk> disks = new ArrayList<>();
         for (Disk disk : lockDisks(config, resources)) {
             String prefix = "disk" + disks.size();
@@ -107,8 +112,7 @@ public final class ChunkServerNode implements AutoCloseable {
         var network = new SocketNetwork(config.clusterId());
         resources.register(network::close);
 
-        var server = new ChunkServer(
-                loop, readLoops, network, PooledByteBufAllocator.DEFAULT, disks, config, ChunkServerSettings.DEFAULT);
+        var server = new ChunkServer(loop, readLoops, network, PooledByteBufAllocator.DEFAULT, disks, config, settings);
         ReportService reportService;
         try {
             reportService = CompletableFuture.supplyAsync(server::startServices, loop)

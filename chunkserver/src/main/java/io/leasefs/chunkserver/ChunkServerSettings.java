@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.time.Duration;
 
 /**
@@ -22,6 +24,22 @@ public record ChunkServerSettings(
 
     public static final ChunkServerSettings DEFAULT =
             new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 256 << 20, 16_384);
+
+    public ChunkServerSettings {
+        checkArgument(
+                scrubPeriod.compareTo(Duration.ofSeconds(1)) >= 0 && scrubPeriod.compareTo(Duration.ofDays(3650)) <= 0,
+                "scrub period must be between 1s and 3650d");
+        checkRate("scrub rate", scrubBytesPerSecond);
+        checkRate("copy rate", copyBytesPerSecond);
+    }
+
+    private static void checkRate(String name, long bytesPerSecond) {
+        checkArgument(
+                bytesPerSecond >= 1 << 10 && bytesPerSecond <= 1L << 40,
+                "%s must be between 1KiB and 1TiB per second, got %s bytes",
+                name,
+                bytesPerSecond);
+    }
 
     public ChunkServerSettings withScrubPeriod(Duration period) {
         return new ChunkServerSettings(

@@ -37,6 +37,18 @@ public record ClientConfig(
     private static final String CLIENT_BUFFER_SIZE = "client.buffer.size";
     private static final String READ_AHEAD_SIZE = "read.ahead.size";
     private static final String IO_THREADS = "io.threads";
+
+    /** The keys of a configuration file. */
+    public static final List<String> KNOWN_KEYS = List.of(
+            CLUSTER_ID,
+            METADATA_ADDRESSES,
+            OPERATION_TIMEOUT,
+            FLUSH_TIMEOUT,
+            STREAM_BUFFER_SIZE,
+            CLIENT_BUFFER_SIZE,
+            READ_AHEAD_SIZE,
+            IO_THREADS);
+
     private static final int MAX_IO_THREAD_COUNT = 256;
 
     public ClientConfig {
@@ -72,17 +84,7 @@ public record ClientConfig(
 
     /** Reads a properties file. */
     public static ClientConfig load(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(
-                path,
-                List.of(
-                        CLUSTER_ID,
-                        METADATA_ADDRESSES,
-                        OPERATION_TIMEOUT,
-                        FLUSH_TIMEOUT,
-                        STREAM_BUFFER_SIZE,
-                        CLIENT_BUFFER_SIZE,
-                        READ_AHEAD_SIZE,
-                        IO_THREADS));
+        PropertiesFile file = PropertiesFile.load(path, KNOWN_KEYS);
         ClientConfig defaults = create(file.getString(CLUSTER_ID), file.getAddresses(METADATA_ADDRESSES));
         try {
             return new ClientConfig(

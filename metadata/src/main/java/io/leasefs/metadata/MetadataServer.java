@@ -132,9 +132,17 @@ public final class MetadataServer implements LogStateMachine {
             callback.accept(Responses.SUCCESS);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
+        } else if (isGrowth(request) && editLog.isOutOfSpace()) {
+            callback.accept(Responses.LOG_DISK_FULL);
         } else {
             leader.handleRequest(request, callback);
         }
+    }
+
+    private static boolean isGrowth(MetadataRequest request) {
+        return request.hasAllocate()
+                || request.getEdit().hasCreate()
+                || request.getEdit().hasMakeDirectory();
     }
 
     private ClusterStatus describeCluster() {

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import static io.leasefs.chunkserver.disk.SpaceErrors.translateException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -123,13 +124,6 @@ public final class LocalDisk implements Disk {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this JDK has no ExtendedOpenOption.DIRECT", e);
         }
-    }
-
-    /** The JDK exposes ENOSPC and EDQUOT only through the text of strerror. */
-    private static IOException translateException(IOException exception) {
-        String message = String.valueOf(exception.getMessage());
-        boolean isFull = message.contains("No space left on device") || message.contains("Disk quota exceeded");
-        return isFull ? new DiskFullException(message) : exception;
     }
 
     private record LocalFile(FileChannel channel) implements DiskFile {

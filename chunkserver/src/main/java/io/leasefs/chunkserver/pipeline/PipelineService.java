@@ -26,6 +26,9 @@ public final class PipelineService {
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
 
+    /** The write and query streams of all connections. */
+    int streamCount;
+
     final Set<ReplicaWriteStream> writeStreams = new LinkedHashSet<>();
     private long decommissionId;
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 
 /** One accepted pipeline connection, from a writer, a reader or an upstream server. */
 final class PipelineSession implements ConnectionListener<PipelineRequest> {
+    /** Across all connections of the server. */
     private static final int MAX_STREAM_COUNT = 1 << 17;
 
     /** A peer that leaves this many responses above the send queue's high watermark is disconnected. */
@@ -58,13 +59,13 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
                 if (stream != null) {
                     stream.close();
                     rejectStream(streamId, ErrorCode.INVALID_ARGUMENT, "is already open");
-                } else if (streams.size() >= MAX_STREAM_COUNT) {
+                } else if (service.streamCount >= MAX_STREAM_COUNT) {
                     rejectStream(streamId, ErrorCode.UNAVAILABLE, "exceeds the limit of " + MAX_STREAM_COUNT);
                 } else if (request.hasQuery()) {
                     answerQuery(streamId, request.getQuery());
                 } else {
                     var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
-                    streams.put(streamId, writeStream);
+                    addStream(streamId, writeStream);
                     writeStream.createReplicas();
                 }
             }
@@ -91,7 +92,9 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
     }
 
     void removeStream(long streamId) {
-        streams.remove(streamId);
+        if (streams.remove(streamId) != null) {
+            service.streamCount--;
+        }
     }
 
     /** Returns false if reading is already paused. */
@@ -112,11 +115,16 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         }
     }
 
+    private void addStream(long streamId, SessionStream stream) {
+        streams.put(streamId, stream);
+        service.streamCount++;
+    }
+
     private void answerQuery(long streamId, QueryReplica query) {
         var chunkId = new ChunkId(query.getFileId(), query.getChunkIndex());
         ReplicaView view = service.table.describeView(chunkId, query.getPipelineId());
         if (query.getWatch() && view.getState() == ReplicaView.State.CONTINUOUS) {
-            streams.put(streamId, service.watches.addWatch(this, streamId, chunkId, query.getPipelineId(), view));
+            addStream(streamId, service.watches.addWatch(this, streamId, chunkId, query.getPipelineId(), view));
         }
         sendResponse(streamId, PipelineResponse.newBuilder().setReplicaView(view));
     }

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class ReplicaWriteStream implements SessionStream, AppendListener, WriteStream.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriteStream.class);
 
+    /** Above three members with the longest host names. A stream retains its request. */
+    private static final int MAX_CREATE_BYTES = 1024;
+
     private record PendingAppend(Progress progress, int byteCount) {}
 
     private final PipelineService service;
@@ -178,6 +181,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private void validateCreate() throws LeaseFsException {
         int memberIndex = create.getMemberIndex();
         if (create.getMembersCount() != Protocols.REPLICA_COUNT
+                || create.getSerializedSize() > MAX_CREATE_BYTES
                 || memberIndex < 0
                 || memberIndex >= create.getMembersCount()
                 || create.getPipelineId() == 0

@@ -13,6 +13,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.netty.buffer.ByteBuf;
@@ -23,6 +24,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
 public final class ReadService {
+    /** The most bytes that running reads and unsent responses hold, across all connections. */
+    private static final long READ_BUFFER_BYTES = 192 << 20;
+
+    private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
     private final EventLoop serverLoop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
@@ -41,7 +46,7 @@ public final class ReadService {
         network.listen(
                 Protocols.READ,
                 () -> readLoops.get(Math.floorMod(connectionCount.getAndIncrement(), readLoops.size())),
-                connection -> new ReadSession(this, connection));
+                connection -> new ReadSession(this, budget, connection));
     }
 
     /** Starts a disk task for {@code request}, whose result arrives on {@code loop}. */

@@ -2,14 +2,19 @@ package io.leasefs.chunkserver.read;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoreFailures;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.SharedByteBudget;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One accepted read connection. It starts a read only while its send queue has room, and stops reading requests while
  * many are queued, so a slow reader holds a bounded amount of memory.
+ *
+ * <p>A read is charged to the server's budget until its response has left the process. Above half of the budget a
+ * connection has one read at a time, and above all of it reads fail, so that readers use other replicas.
  */
 final class ReadSession implements ConnectionListener<ReadRequest> {
     private static final int MAX_RUNNING_COUNT = 16;
@@ -28,16 +36,20 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
 
     private final ReadService service;
+    private final SharedByteBudget budget;
     private final EventLoop loop;
     private final Connection<ReadResponse> connection;
     private final Queue<ReadRequest> queuedRequests = new ArrayDeque<>();
     private EventLoop.@Nullable Timer sendTimer;
     private int runningCount;
+    private int chargedCount;
+    private long releasedCount;
     private boolean isPaused;
     private boolean isClosed;
 
-    ReadSession(ReadService service, Connection<ReadResponse> connection) {
+    ReadSession(ReadService service, SharedByteBudget budget, Connection<ReadResponse> connection) {
         this.service = service;
+        this.budget = budget;
         this.loop = connection.getLoop();
         this.connection = connection;
     }
@@ -50,7 +62,6 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
 
     @Override
     public void onWritable() {
-        cancelSendTimer();
         startReads();
     }
 
@@ -63,36 +74,69 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         if (isClosed) {
             return;
         }
-        while (runningCount < MAX_RUNNING_COUNT && connection.isWritable() && !queuedRequests.isEmpty()) {
+        while (runningCount < MAX_RUNNING_COUNT
+                && connection.isWritable()
+                && !queuedRequests.isEmpty()
+                && (chargedCount == 0 || !budget.isHalfUsed())) {
             startRead(queuedRequests.remove());
         }
         if (isPaused != (queuedRequests.size() >= MAX_QUEUED_COUNT)) {
             isPaused = !isPaused;
             connection.setReadEnabled(!isPaused);
         }
-        if (sendTimer == null && !connection.isWritable()) {
-            sendTimer = loop.schedule(SEND_TIMEOUT.toNanos(), this::close);
+        if (sendTimer == null && isSending()) {
+            long oldReleasedCount = releasedCount;
+            sendTimer = loop.schedule(SEND_TIMEOUT.toNanos(), () -> checkProgress(oldReleasedCount));
+        }
+    }
+
+    private boolean isSending() {
+        return chargedCount > runningCount || !connection.isWritable();
+    }
+
+    private void checkProgress(long oldReleasedCount) {
+        sendTimer = null;
+        if (isSending() && releasedCount == oldReleasedCount) {
+            close();
+        } else {
+            startReads();
         }
     }
 
     private void startRead(ReadRequest request) {
         ReadResponse.Builder response = ReadResponse.newBuilder().setRequestId(request.getRequestId());
+        // A response holds whole packets, so it may exceed the range at both ends.
+        long chargedBytes =
+                Math.clamp(request.getLength(), 0, Protocols.MAX_READ_BYTES) + 2L * Packets.MAX_PAYLOAD_BYTES;
+        if (!budget.tryAcquireBytes(chargedBytes)) {
+            sendFailure(response, LeaseFsException.create(ErrorCode.UNAVAILABLE, "the server's read buffers are full"));
+            return;
+        }
+        chargedCount++;
         try {
             DiskTasks.handleResult(
                     loop,
                     service.startRead(loop, request),
                     packets -> {
-                        connection.send(response.build(), packets);
+                        connection.send(response.build(), new ChargedBuffer(packets, chargedBytes));
                         finishRead();
                     },
                     error -> {
+                        releaseCharge(chargedBytes);
                         sendFailure(response, error);
                         finishRead();
                     });
             runningCount++;
         } catch (LeaseFsException e) {
+            releaseCharge(chargedBytes);
             sendFailure(response, e);
         }
+    }
+
+    private void releaseCharge(long chargedBytes) {
+        budget.releaseBytes(chargedBytes);
+        chargedCount--;
+        releasedCount++;
     }
 
     private void finishRead() {
@@ -116,5 +160,24 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         cancelSendTimer();
         queuedRequests.clear();
         connection.close();
+    }
+
+    /** The payload of a response. The transport releases it on the connection's loop, once it is sent or dropped. */
+    private final class ChargedBuffer extends CompositeByteBuf {
+        private final long chargedBytes;
+
+        ChargedBuffer(ByteBuf packets, long chargedBytes) {
+            super(packets.alloc(), packets.isDirect(), 1, packets);
+            this.chargedBytes = chargedBytes;
+        }
+
+        @Override
+        protected void deallocate() {
+            super.deallocate();
+            releaseCharge(chargedBytes);
+            if (chargedCount == 0 && !queuedRequests.isEmpty()) {
+                loop.execute(ReadSession.this::startReads);
+            }
+        }
     }
 }

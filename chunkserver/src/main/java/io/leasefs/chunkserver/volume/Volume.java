@@ -31,6 +31,7 @@ public final class Volume {
     private static final int MAX_FAILED_CHECK_COUNT = 10;
     private static final long MAX_RESERVE_BYTES = 1L << 30;
     private static final int RESERVE_DIVISOR = 20;
+    private static final int EARLY_CHECK_DIVISOR = 16;
 
     private record Space(long capacityBytes, long freeBytes) {}
 
@@ -96,6 +97,10 @@ public final class Volume {
             return false;
         }
         chargedBytes += byteCount;
+        // Other servers on this file system use the same free space, and together they must not use the reserve.
+        if (chargedBytes > getAvailableBytes() / EARLY_CHECK_DIVISOR && failedCheckCount == 0) {
+            startCheck();
+        }
         return true;
     }
 

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
             AdminCommand.DeclareDeadCommand.class,
             AdminCommand.AcceptDataLossCommand.class,
             AdminCommand.AcceptMetadataLossCommand.class,
+            AdminCommand.DeleteUnknownReplicasCommand.class,
             AdminCommand.OverrideVoteGateCommand.class
         })
 public final class AdminCommand {
@@ -122,6 +123,16 @@ public final class AdminCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance());
+        }
+    }
+
+    @Command(
+            name = "delete-unknown-replicas",
+            description = "Delete the replicas that remain from lost metadata. This cannot be undone.")
+    static final class DeleteUnknownReplicasCommand extends DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setDeleteUnknownReplicas(Empty.getDefaultInstance());
         }
     }
 

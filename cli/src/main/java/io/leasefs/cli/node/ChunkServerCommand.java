@@ -2,6 +2,7 @@ package io.leasefs.cli.node;
 
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
+import io.leasefs.chunkserver.ChunkServerSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -11,9 +12,10 @@ public final class ChunkServerCommand extends NodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
+        ChunkServerSettings settings = NodeConfigFiles.loadChunkServerSettings(configFile);
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
-        return ChunkServerNode.start(config);
+        return ChunkServerNode.start(config, settings);
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.MetadataSettings;
@@ -28,8 +29,11 @@ public final class NodeConfigFiles {
     public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
     public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
     private static final String IMAGE_THRESHOLD = "image.threshold";
+    private static final String SCRUB_PERIOD = "scrub.period";
+    private static final String SCRUB_RATE = "scrub.rate";
+    private static final String COPY_RATE = "copy.rate";
 
-    private static final List<String> METADATA_SERVER_KEYS = List.of(
+    public static final List<String> METADATA_SERVER_KEYS = List.of(
             CLUSTER_ID,
             METADATA_ADDRESSES,
             ADDRESS,
@@ -39,12 +43,21 @@ public final class NodeConfigFiles {
             DEAD_SERVER_TIMEOUT,
             PARTITION_HOLD_TIMEOUT,
             IMAGE_THRESHOLD);
-    private static final List<String> CHUNK_SERVER_KEYS =
-            List.of(CLUSTER_ID, METADATA_ADDRESSES, ADDRESS, NAME, FAILURE_DOMAIN, DATA_DIRECTORIES, STORE);
+    public static final List<String> CHUNK_SERVER_KEYS = List.of(
+            CLUSTER_ID,
+            METADATA_ADDRESSES,
+            ADDRESS,
+            NAME,
+            FAILURE_DOMAIN,
+            DATA_DIRECTORIES,
+            STORE,
+            SCRUB_PERIOD,
+            SCRUB_RATE,
+            COPY_RATE);
 
     private NodeConfigFiles() {}
 
-    static MetadataNodeConfig loadMetadataServerConfig(Path path) throws ConfigException {
+    public static MetadataNodeConfig loadMetadataServerConfig(Path path) throws ConfigException {
         PropertiesFile file = PropertiesFile.load(path, METADATA_SERVER_KEYS);
         String address = file.getAddress(ADDRESS);
         List<String> memberAddresses = file.getAddresses(METADATA_ADDRESSES);
@@ -64,7 +77,7 @@ public final class NodeConfigFiles {
         }
     }
 
-    static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
+    public static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
         PropertiesFile file = PropertiesFile.load(path, CHUNK_SERVER_KEYS);
         String name = file.getValue(NAME, NodeConfigFiles::validateIdentifier);
         List<Path> dataDirectories = file.getList(DATA_DIRECTORIES, text -> resolveDirectory(path, text));
@@ -79,6 +92,21 @@ public final class NodeConfigFiles {
                 file.getAddresses(METADATA_ADDRESSES),
                 dataDirectories,
                 file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
+    }
+
+    public static ChunkServerSettings loadChunkServerSettings(Path path) throws ConfigException {
+        PropertiesFile file = PropertiesFile.load(path, CHUNK_SERVER_KEYS);
+        ChunkServerSettings defaults = ChunkServerSettings.DEFAULT;
+        try {
+            return new ChunkServerSettings(
+                    file.getDuration(SCRUB_PERIOD, defaults.scrubPeriod()),
+                    file.getSize(SCRUB_RATE, defaults.scrubBytesPerSecond()),
+                    file.getSize(COPY_RATE, defaults.copyBytesPerSecond()),
+                    defaults.writeBufferBytes(),
+                    defaults.maxSegmentBytes());
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
+        }
     }
 
     /**

@@ -113,16 +113,23 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return;
         }
         call.callId = 0;
+        if (!ResponseValidator.isValidResponse(call.request, response)) {
+            // As after a lost response, the call is repeated on a new connection.
+            peer.onClose(LeaseFsException.createFailure(
+                    ErrorCode.UNAVAILABLE, "sent a malformed response to %s", call.request.getBodyCase()));
+            return;
+        }
         ErrorCode code = response.getFailure().getCode();
         if (code == ErrorCode.NOT_LEADER) {
             handleNotLeader(peer, response.getLeaderAddress());
             probePeers(TICK_NANOS);
+
         } else if (response.hasClusterStatus()
                 && !response.getClusterStatus().getServer().getIsLeader()) {
             // Any server answers a status request, but only a leader's answer describes the cluster.
             handleNotLeader(peer, response.getClusterStatus().getServer().getLeaderAddress());
             probePeers(TICK_NANOS);
-        } else if (code != ErrorCode.UNAVAILABLE) {
+        } else if (code != ErrorCode.UNAVAILABLE && !isInconclusiveRefusal(call, code)) {
             calls.remove(call);
             if (!call.result.complete(response) && call.lateResultHandler != null) {
                 call.lateResultHandler.accept(response);
@@ -181,6 +188,11 @@ final class LeaderChannel implements MetadataPeer.Listener {
         call.sendNanos = clock.getElapsedNanos();
         callsInFlight.put(call.callId, call);
         peer.send(call.request.setCallId(call.callId).build());
+    }
+
+    /** NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */
+    private static boolean isInconclusiveRefusal(MetadataCall call, ErrorCode code) {
+        return code == ErrorCode.NO_SPACE && call.request.hasEdit() && call.attemptCount > 1;
     }
 
     private static boolean isAbandoned(MetadataCall call) {

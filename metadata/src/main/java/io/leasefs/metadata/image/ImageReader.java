@@ -1,5 +1,6 @@
 package io.leasefs.metadata.image;
 
+import io.leasefs.metadata.log.UnsupportedFormatException;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ImageBlock;
 import java.io.DataInputStream;
@@ -72,7 +73,8 @@ public final class ImageReader {
         }
         int version = input.readInt();
         if (version != ImageFormat.VERSION) {
-            throw new IOException("image has format version %d, expected %d".formatted(version, ImageFormat.VERSION));
+            throw new UnsupportedFormatException(
+                    "image has format version %d, expected %d".formatted(version, ImageFormat.VERSION));
         }
     }
 }

@@ -26,6 +26,11 @@ public interface EditLog {
      */
     void awaitReadBarrier(Consumer<Boolean> callback);
 
+    /** Returns whether the log's remaining space is kept for edits that create no file, directory or chunk. */
+    default boolean isOutOfSpace() {
+        return false;
+    }
+
     /** Returns the address of the member that this one believes to lead, or the empty string. */
     String getLeaderAddress();
 

@@ -13,6 +13,9 @@ public final class Responses {
     public static final MetadataResponse OVERLOADED = wrapFailure(
             LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "the metadata leader's request queue is full"));
 
+    public static final MetadataResponse LOG_DISK_FULL = wrapFailure(LeaseFsException.createFailure(
+            ErrorCode.NO_SPACE, "no space is left on the metadata servers' disks; see `leasefs admin status`"));
+
     private Responses() {}
 
     public static MetadataResponse wrapFailure(Failure failure) {

@@ -67,7 +67,10 @@ public final class MetadataState {
     }
 
     public void finishLoading() {
-        checkArgument(namespace.getInode(Inode.ROOT_ID) instanceof DirectoryInode, "the root is not a directory");
+        checkArgument(
+                namespace.getInode(Inode.ROOT_ID) instanceof DirectoryInode root
+                        && root.parentId() == Inode.NO_PARENT_ID,
+                "the root is not a directory without a parent");
         namespace.rebuildIndexes();
     }
 

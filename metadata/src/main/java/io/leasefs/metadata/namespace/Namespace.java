@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.leasefs.protocol.wire.ErrorCode.ALREADY_EXISTS;
 import static io.leasefs.protocol.wire.ErrorCode.DIRECTORY_NOT_EMPTY;
 import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
@@ -13,6 +14,7 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Supplier;
@@ -227,14 +229,32 @@ public final class Namespace {
         }
     }
 
+    /** Links the loaded inodes, and throws unless they form trees. */
     void rebuildIndexes() {
+        var rootedDirectoryIds = new LongOpenHashSet();
         inodes.iterateInodes().forEachRemaining(inode -> {
+            checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
             if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
-                detachedDirectoryIds.add(inode.id());
+                detachedDirectoryIds.add(getDirectory(inode.id()).id());
             } else if (inode.parentId() != Inode.NO_PARENT_ID) {
-                getDirectory(inode.parentId()).childIds().put(inode.name(), inode.id());
+                long siblingId = getDirectory(inode.parentId()).childIds().put(inode.name(), inode.id());
+                checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
+            }
+            if (inode instanceof DirectoryInode) {
+                checkAncestors(inode, rootedDirectoryIds);
             }
         });
+    }
+
+    /** Refuses a cycle, on which every walk to the root would hang. Each directory is visited once in all. */
+    private void checkAncestors(Inode directory, LongOpenHashSet rootedDirectoryIds) {
+        var ancestorIds = new LongOpenHashSet(4);
+        for (Inode ancestor = directory;
+                ancestor.parentId() > 0 && !rootedDirectoryIds.contains(ancestor.id());
+                ancestor = getInode(ancestor.parentId())) {
+            checkArgument(ancestorIds.add(ancestor.id()), "directory %s is its own ancestor", ancestor.id());
+        }
+        rootedDirectoryIds.addAll(ancestorIds);
     }
 
     private void discardInode(Inode inode) {

@@ -10,16 +10,23 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a leader's log bounded: throttles and then refuses entries while images lag or the disk is nearly full. */
+/** Keeps a leader's log bounded: throttles and then refuses entries while images lag or the disk is full. */
 final class AdmissionControl {
     private static final long THROTTLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Measurements, of which there are ten per second. Covers two attempts to hand leadership over. */
+    private static final int MAX_SHORTAGE_COUNT = 50;
+
     private final MemberContext context;
     private final ImageScheduler imageScheduler;
-    private volatile long missingDiskBytes;
+    private final DiskReserve reserve;
+    private volatile long usableBytes;
+    private volatile boolean isOutOfSpace;
+    private long shortageCount;
     private long lastAdmissionNanos;
 
-    AdmissionControl(MemberContext context, ImageScheduler imageScheduler) {
+    AdmissionControl(MemberContext context, DiskReserve reserve, ImageScheduler imageScheduler) {
+        this.reserve = reserve;
         this.context = context;
         this.imageScheduler = imageScheduler;
         lastAdmissionNanos = context.loop().getNanoTime() - THROTTLED_INTERVAL_NANOS;
@@ -27,22 +34,37 @@ final class AdmissionControl {
 
     /** Measures the free space, which must hold the next image beside the current one. It blocks. */
     void measureDiskSpace() throws IOException {
-        long requiredBytes = context.limits().reserveBytes() + imageScheduler.getImageSizeBytes();
-        missingDiskBytes = requiredBytes - context.device().getUsableBytes(context.dataDirectory());
+        usableBytes = reserve.maintainReserve();
+        shortageCount = hasDiskSpace() ? 0 : shortageCount + 1;
+        isOutOfSpace = shortageCount > MAX_SHORTAGE_COUNT;
     }
 
     boolean hasDiskSpace() {
-        return missingDiskBytes <= 0;
+        return getMissingBytes() <= 0;
+    }
+
+    /** An image that fills the disk would make the next append fail. */
+    boolean hasSpaceForImage() {
+        return usableBytes > imageScheduler.getImageSizeBytes() + reserve.getReserveBytes() / 2;
+    }
+
+    /** Returns whether the disk has been nearly full for so long that no other member seems able to take over. */
+    boolean isOutOfSpace() {
+        return isOutOfSpace;
+    }
+
+    private long getMissingBytes() {
+        return reserve.getReserveBytes() + imageScheduler.getImageSizeBytes() - usableBytes;
     }
 
     /** Returns why the next entry is refused, or null if it is admitted. Runs on the event loop. */
     @Nullable
     Failure admitEntry() {
-        if (!hasDiskSpace()) {
+        if (usableBytes < reserve.getMinimumBytes()) {
             return LeaseFsException.createFailure(ErrorCode.NO_SPACE, "%s", describeFullDisk());
         }
         long backlogBytes = imageScheduler.getBacklogBytes();
-        long throttleBytes = context.limits().throttleBytes();
+        long throttleBytes = imageScheduler.getLimits().throttleBytes();
         if (backlogBytes > throttleBytes) {
             long nowNanos = context.loop().getNanoTime();
             if (backlogBytes > 2 * throttleBytes || nowNanos - lastAdmissionNanos < THROTTLED_INTERVAL_NANOS) {
@@ -55,12 +77,13 @@ final class AdmissionControl {
 
     List<Alert> getAlerts() {
         List<Alert> alerts = new ArrayList<>();
-        String remedy = "Check the disk of %s, and free space on it.".formatted(context.dataDirectory());
+        String remedy = "Check the disk of %s, and free space on it. If chunk servers share it, `leasefs rm` does."
+                .formatted(context.dataDirectory());
         if (!hasDiskSpace()) {
             alerts.add(createAlert("metadata_disk_full", describeFullDisk(), remedy));
         }
         long backlogBytes = imageScheduler.getBacklogBytes();
-        if (backlogBytes > context.limits().throttleBytes()) {
+        if (backlogBytes > imageScheduler.getLimits().throttleBytes()) {
             alerts.add(createAlert("image_backlog", describeBacklog(backlogBytes), remedy));
         }
         String failure = imageScheduler.getLastFailure();
@@ -72,8 +95,8 @@ final class AdmissionControl {
     }
 
     private String describeFullDisk() {
-        return "the disk of metadata server %s is nearly full: edits need %d more free bytes"
-                .formatted(context.address(), missingDiskBytes);
+        return "the disk of metadata server %s is nearly full: new files and chunks need %d more free bytes"
+                .formatted(context.address(), getMissingBytes());
     }
 
     private String describeBacklog(long backlogBytes) {

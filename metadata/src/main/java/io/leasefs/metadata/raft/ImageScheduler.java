@@ -54,6 +54,11 @@ final class ImageScheduler implements AutoCloseable {
         lastFailure = "";
     }
 
+    /** Returns the limits for the size of the current image. */
+    synchronized LogLimits getLimits() {
+        return limits.scaleToImage(imageSizeBytes);
+    }
+
     synchronized long getBacklogBytes() {
         return backlogBytes;
     }
@@ -72,8 +77,8 @@ final class ImageScheduler implements AutoCloseable {
         boolean needsNewIndex;
         synchronized (this) {
             boolean isDue = isStoredImageDamaged
-                    || backlogBytes >= limits.imageThresholdBytes()
-                    || backlogEntryCount >= limits.imageThresholdEntryCount();
+                    || backlogBytes >= getLimits().imageThresholdBytes()
+                    || backlogEntryCount >= getLimits().imageThresholdEntryCount();
             if (!isDue || isSaving || System.nanoTime() - retryNanos < 0) {
                 return;
             }

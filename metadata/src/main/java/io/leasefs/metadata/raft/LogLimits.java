@@ -6,11 +6,30 @@ package io.leasefs.metadata.raft;
  * @param imageThresholdBytes applied entry bytes that trigger an image
  * @param imageThresholdEntryCount applied entries that trigger an image
  * @param throttleBytes applied entry bytes above which a leader accepts only a few entries per second
- * @param reserveBytes free disk space, beyond the size of an image, below which a leader refuses entries
+ * @param reserveBytes free disk space, beyond the size of an image, below which a disk counts as nearly full;
+ *     less on a small disk
  */
 record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long throttleBytes, long reserveBytes) {
+    private static final int IMAGE_SIZE_DIVISOR = 8;
+    private static final int THROTTLE_FACTOR = 4;
+
     static LogLimits fromImageThreshold(long imageThresholdBytes) {
-        return new LogLimits(imageThresholdBytes, 1_000_000, 4 * imageThresholdBytes + (64 << 20), 64 << 20);
+        return new LogLimits(
+                imageThresholdBytes, 1_000_000, THROTTLE_FACTOR * imageThresholdBytes + (64 << 20), 64 << 20);
+    }
+
+    /**
+     * Returns the limits for a member whose image has {@code imageSizeBytes}. The log is purged up to the previous image,
+     * so a member that downloads an image must finish within one threshold of log. With a threshold proportional to the
+     * image, that holds at any size if the download is IMAGE_SIZE_DIVISOR times as fast as the log grows.
+     */
+    LogLimits scaleToImage(long imageSizeBytes) {
+        long factor = Math.max(1, Math.ceilDiv(imageSizeBytes / IMAGE_SIZE_DIVISOR, imageThresholdBytes));
+        return new LogLimits(
+                factor * imageThresholdBytes,
+                factor * imageThresholdEntryCount,
+                throttleBytes + (factor - 1) * THROTTLE_FACTOR * imageThresholdBytes,
+                reserveBytes);
     }
 
     long getSegmentSizeBytes() {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
@@ -114,9 +115,7 @@ final class LogSegment implements Closeable {
         }
         records.flip();
         try {
-            while (records.hasRemaining()) {
-                writeChannel.write(records, startOffset + records.position());
-            }
+            writeRecords(records, startOffset, device);
             device.syncLogSegment(writeChannel);
         } catch (IOException e) {
             // After a failed sync Linux may keep the pages cached and clean. A restarted process would read them,
@@ -130,6 +129,19 @@ final class LogSegment implements Closeable {
         }
         synchronized (this) {
             offsets.addAll(endOffsets);
+        }
+    }
+
+    /** Unlike a failed sync, a failed write can be repeated. */
+    private void writeRecords(ByteBuffer records, int startOffset, StorageDevice device) throws IOException {
+        while (records.hasRemaining()) {
+            try {
+                writeChannel.write(records, startOffset + records.position());
+            } catch (IOException e) {
+                if (!device.releaseReserve()) {
+                    throw e;
+                }
+            }
         }
     }
 
@@ -200,8 +212,15 @@ final class LogSegment implements Closeable {
         if (expectedChecksum != DurableFiles.computeChecksum(ByteBuffer.wrap(payload))) {
             throw createDamageException(index);
         }
-        LogEntry entry = V2Decoder.INSTANCE.decode(payload);
-        if (entry == null || entry.getId().getIndex() != index) {
+        LogEntry entry;
+        try {
+            entry = V2Decoder.INSTANCE.decode(payload);
+        } catch (RuntimeException e) {
+            throw new IOException("%s has an invalid entry at log index %d".formatted(file, index), e);
+        }
+        if (entry == null
+                || entry.getId().getIndex() != index
+                || (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION && entry.getPeers() == null)) {
             throw createDamageException(index);
         }
         return entry;

@@ -30,6 +30,19 @@ record MemberContext(
                 .toList();
     }
 
+    MemberContext withDevice(StorageDevice newDevice) {
+        return new MemberContext(
+                address,
+                memberAddresses,
+                dataDirectory,
+                limits,
+                loop,
+                channelFactory,
+                newDevice,
+                imageVerifier,
+                onFatalError);
+    }
+
     /** Creates daemon threads whose uncaught exceptions are fatal. */
     ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform()

@@ -134,6 +134,12 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public boolean isOutOfSpace() {
+        RaftMember current = member;
+        return current != null && current.getAdmissionControl().isOutOfSpace();
+    }
+
+    @Override
     public String getLeaderAddress() {
         RaftMember current = member;
         return current == null ? "" : current.getLeaderAddress();

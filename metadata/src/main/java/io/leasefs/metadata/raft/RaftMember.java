@@ -45,11 +45,12 @@ final class RaftMember implements AutoCloseable {
     /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
     RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
         this.context = context;
-        state = StoredState.openState(context, stateMachine);
+        var reserve = new DiskReserve(context);
+        state = StoredState.openState(context.withDevice(reserve), stateMachine);
         gate = new VoteGate(context.address(), context.getPeerAddresses(), state.getCondition());
         transport = new PeerTransport(context, gate, arbiter);
         imageScheduler = new ImageScheduler(context, state.getImageStore());
-        admissionControl = new AdmissionControl(context, imageScheduler);
+        admissionControl = new AdmissionControl(context, reserve, imageScheduler);
         admissionControl.measureDiskSpace();
         bridge = new StateMachineBridge(context, stateMachine, state, imageScheduler);
         maintenanceThread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-maintenance"));
@@ -143,7 +144,9 @@ final class RaftMember implements AutoCloseable {
             if (state.isIncomplete() && gate.isCaughtUp(state.getTerm(), getLastPosition(true))) {
                 state.markComplete();
             }
-            imageScheduler.startImageIfDue(node);
+            if (admissionControl.hasSpaceForImage()) {
+                imageScheduler.startImageIfDue(node);
+            }
             state.getLog().purgeSegments();
             admissionControl.measureDiskSpace();
             if (++roundCount % HANDOVER_INTERVAL_ROUND_COUNT == 0

@@ -13,6 +13,11 @@ interface StorageDevice {
         channel.force(false);
     }
 
+    /** Frees space that was set aside for a full disk, and returns whether there was any. */
+    default boolean releaseReserve() throws IOException {
+        return false;
+    }
+
     default long getUsableBytes(Path directory) throws IOException {
         return Files.getFileStore(directory).getUsableSpace();
     }

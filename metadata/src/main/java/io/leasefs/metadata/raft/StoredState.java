@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.UnsupportedFormatException;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +84,9 @@ final class StoredState implements JRaftServiceFactory {
         StoredState state;
         try {
             state = new StoredState(directory, context, stateMachine);
+        } catch (UnsupportedFormatException e) {
+            throw new IOException(
+                    "cannot load %s: %s. Run the release that wrote it.".formatted(directory, e.getMessage()), e);
         } catch (IOException e) {
             if (context.getPeerAddresses().isEmpty()) {
                 throw new IOException(

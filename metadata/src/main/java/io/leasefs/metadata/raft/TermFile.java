@@ -25,9 +25,11 @@ final class TermFile implements RaftMetaStorage {
         var input = new DataInputStream(new ByteArrayInputStream(DurableFiles.readChecksummedFile(file)));
         term = input.readLong();
         String candidate = input.readUTF();
-        if (!candidate.isEmpty()) {
-            votedFor = PeerId.parsePeer(candidate);
+        var peer = new PeerId();
+        if (term < 0 || !(candidate.isEmpty() || peer.parse(candidate))) {
+            throw new IOException("%s has an invalid term or vote".formatted(file));
         }
+        votedFor = peer;
     }
 
     static void writeFile(Path file, long term, PeerId votedFor) throws IOException {

@@ -21,7 +21,9 @@ import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.SealReplica;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -47,6 +49,7 @@ final class ChunkReconciler {
     private final CopyScheduler copies;
     private final Runnable onCopyEnd;
     private final Object2IntOpenHashMap<ChunkId> unknownCountsByChunk = new Object2IntOpenHashMap<>();
+    private final Set<ChunkId> condemnedChunkIds = new HashSet<>();
     private long unknownReplicaCount;
 
     ChunkReconciler(
@@ -66,6 +69,11 @@ final class ChunkReconciler {
 
     long getUnknownReplicaCount() {
         return unknownReplicaCount;
+    }
+
+    /** Lets the chunks that have unknown replicas now lose those of earlier generations. */
+    void condemnUnknownReplicas() {
+        condemnedChunkIds.addAll(unknownCountsByChunk.keySet());
     }
 
     /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
@@ -95,6 +103,21 @@ final class ChunkReconciler {
             removeUnmatchedReplicas(chunkId, file, replicas.trackedReplicas());
         }
         countUnknownReplicas(chunkId, unknownReplicas);
+        if (condemnedChunkIds.contains(chunkId)) {
+            removeUnknownReplicas(chunkId, unknownReplicas);
+        }
+    }
+
+    /** An id of the current generation may yet be issued, and a late delete would then hit a valid replica. */
+    private void removeUnknownReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
+        List<TrackedReplica> obsoleteReplicas = replicas.stream()
+                .filter(replica ->
+                        getEpochGeneration(replica.getVersion()) < scope.term().getGeneration())
+                .toList();
+        obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
+        if (obsoleteReplicas.isEmpty()) {
+            condemnedChunkIds.remove(chunkId);
+        }
     }
 
     /**

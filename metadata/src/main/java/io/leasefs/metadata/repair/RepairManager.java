@@ -8,7 +8,9 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -125,6 +127,15 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
+    /** Starts to delete the unknown replicas that remain from lost metadata. */
+    public void deleteUnknownReplicas() throws LeaseFsException {
+        if (!isViewComplete.getAsBoolean()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
+        }
+        reconciler.condemnUnknownReplicas();
+    }
+
     public void describeRepair(ClusterStatus.Builder status) {
         long missingCount = queue.countChunks(0);
         long unknownCount = reconciler.getUnknownReplicaCount()
@@ -138,17 +149,19 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 .setUnknownReplicaCount(unknownCount)
                 .setIssuedDeleteCount(deletes.getIssuedCount());
         if (missingCount > 0) {
-            status.addAlerts(createAlert(
-                    "chunks_missing",
-                    missingCount + " chunks have no current replica, among them chunks of "
-                            + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
-                    "Restore the dead chunk servers. `leasefs fsck` lists the affected files."));
+            status.addAlerts(
+                    createAlert(
+                            "chunks_missing",
+                            missingCount + " chunks have no current replica, among them chunks of "
+                                    + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
+                            "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm` gives one up."));
         }
         if (unknownCount > 0) {
-            status.addAlerts(createAlert(
-                    "unknown_replicas",
-                    unknownCount + " replicas hold data of chunks that the metadata log never issued.",
-                    "They are kept. They remain from lost metadata, or from a disk of another installation."));
+            status.addAlerts(
+                    createAlert(
+                            "unknown_replicas",
+                            unknownCount + " replicas hold data of chunks that the metadata log never issued.",
+                            "They remain from lost metadata, and are kept. Once they are not needed, free their space with `leasefs admin delete-unknown-replicas`."));
         }
     }
 

@@ -1,6 +1,8 @@
 package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.log.EditLog;
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -8,6 +10,8 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -15,10 +19,19 @@ import java.util.function.Consumer;
 public final class ClientConnection implements ConnectionListener<MetadataRequest> {
     private static final int MAX_PENDING_CALLS = 4096;
 
+    /** Calls whose response may have hundreds of kilobytes. All that share a read barrier are answered at once. */
+    private static final int MAX_RUNNING_PAGE_CALLS = 64;
+
+    /** Above the largest valid request: an allocation with every open chunk and thousands of suspects. */
+    private static final int MAX_REQUEST_BYTES = 64 << 10;
+
     private final Connection<MetadataResponse> connection;
     private final EditLog editLog;
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
+    private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private int pendingCallCount;
+    private int runningPageCallCount;
+    private boolean isStartingPageCalls;
     private boolean isReadEnabled = true;
 
     /** {@code requestHandler} answers each request exactly once, inline or later. */
@@ -35,18 +48,52 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     public void onMessage(MetadataRequest request, ByteBuf payload) {
         long callId = request.getCallId();
         pendingCallCount++;
-        requestHandler.accept(request, response -> sendResponse(callId, response));
+        if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+            sendResponse(
+                    callId,
+                    Responses.wrapFailure(LeaseFsException.createFailure(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "the request has %d bytes, and the limit is %d",
+                            request.getSerializedSize(),
+                            MAX_REQUEST_BYTES)));
+        } else if (request.hasList() || request.hasListChunks() || request.hasGetStatus()) {
+            queuedPageCalls.add(request);
+            startPageCalls();
+        } else {
+            requestHandler.accept(request, response -> sendResponse(callId, response));
+        }
         updateReadState();
     }
 
     @Override
     public void onWritable() {
+        startPageCalls();
         updateReadState();
     }
 
     /** A session outlives its connections, and the connection drops the responses of the pending calls. */
     @Override
-    public void onClose(Failure cause) {}
+    public void onClose(Failure cause) {
+        queuedPageCalls.clear();
+    }
+
+    private void startPageCalls() {
+        // A call that is answered inline returns here.
+        if (isStartingPageCalls) {
+            return;
+        }
+        isStartingPageCalls = true;
+        while (runningPageCallCount < MAX_RUNNING_PAGE_CALLS && connection.isWritable() && !queuedPageCalls.isEmpty()) {
+            MetadataRequest request = queuedPageCalls.remove();
+            runningPageCallCount++;
+            requestHandler.accept(request, response -> {
+                runningPageCallCount--;
+                sendResponse(request.getCallId(), response);
+                startPageCalls();
+            });
+        }
+        isStartingPageCalls = false;
+    }
 
     private void sendResponse(long callId, MetadataResponse response) {
         MetadataResponse.Builder message = response.toBuilder().setCallId(callId);

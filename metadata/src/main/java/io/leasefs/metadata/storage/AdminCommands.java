@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
+import io.leasefs.metadata.repair.RepairManager;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
@@ -20,9 +21,11 @@ import java.util.function.Consumer;
 final class AdminCommands {
     private final LeaderScope scope;
     private final RecoveryManager recoveries;
+    private final RepairManager repair;
     private final MetadataLossGuard lossGuard;
 
-    AdminCommands(LeaderScope scope, RecoveryManager recoveries, MetadataLossGuard lossGuard) {
+    AdminCommands(LeaderScope scope, RecoveryManager recoveries, RepairManager repair, MetadataLossGuard lossGuard) {
+        this.repair = repair;
         this.scope = scope;
         this.recoveries = recoveries;
         this.lossGuard = lossGuard;
@@ -43,6 +46,10 @@ final class AdminCommands {
                             scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
                             callback);
                 case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(callback);
+                case DELETE_UNKNOWN_REPLICAS -> {
+                    repair.deleteUnknownReplicas();
+                    callback.accept(Responses.SUCCESS);
+                }
                 case DECOMMISSION_SERVER_NAME ->
                     setDecommission(
                             request.getDecommissionServerName(),

@@ -47,6 +47,7 @@ final class StorageLeader implements ReportListener {
     private final RecoveryManager recoveries;
     private final MetadataLossGuard lossGuard;
     private final AdminCommands adminCommands;
+    private final long chunkSizeBytes;
     private final Decommissions decommissions;
     private long announcedIndex;
     private long nextAnnouncementNanos;
@@ -79,7 +80,9 @@ final class StorageLeader implements ReportListener {
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
-        adminCommands = new AdminCommands(scope, recoveries, lossGuard);
+        adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
+        chunkSizeBytes = settings.chunkSizeBytes();
+
         decommissions = new Decommissions(scope);
         announcedIndex = state.getAppliedIndex();
     }
@@ -168,6 +171,7 @@ final class StorageLeader implements ReportListener {
     void describeStorage(ClusterStatus.Builder status) {
         lossGuard.describeLoss(status);
         monitor.describeServers(status);
+        CapacityAlerts.addAlerts(status, chunkSizeBytes);
         decommissions.describeDecommissions(status);
         recoveries.describeRecoveries(status);
         repair.describeRepair(status);

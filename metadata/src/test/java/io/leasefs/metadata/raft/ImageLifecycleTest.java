@@ -58,6 +58,25 @@ class ImageLifecycleTest {
     }
 
     @Test
+    void writesImagesLessOftenAsTheyGrow() throws IOException {
+        try (var group = new TestGroup(directory, 1, new LogLimits(1024, 1000, 1 << 30, 0))) {
+            TestMember member = group.waitForLeader();
+            group.commitEntries(160);
+            int earlierImageCount = member.stateMachine.startedImageCount.get();
+            group.commitEntriesUntil(
+                    "a large image has started",
+                    () -> member.stateMachine.startedImageCount.get() > earlierImageCount + 1);
+            int entryCount = group.acknowledgedEntries.size();
+
+            group.commitEntriesUntil(
+                    "two more have started", () -> member.stateMachine.startedImageCount.get() > earlierImageCount + 3);
+
+            // One entry reaches the configured threshold, and 20 entries reach an eighth of the image.
+            assertThat(group.acknowledgedEntries.size() - entryCount).isGreaterThan(20);
+        }
+    }
+
+    @Test
     void badImageLicensesNoPurgeAndMemberRestartsFromPreviousImage() throws IOException {
         try (var group = new TestGroup(directory, 1, TestGroup.FREQUENT_IMAGES)) {
             TestMember member = group.members.getFirst();

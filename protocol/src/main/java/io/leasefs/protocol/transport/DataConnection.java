@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -37,6 +38,9 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     /** Encoded frames that the channel has not been given yet. Only the last may have a payload. */
     private @Nullable ByteBuf pendingHeaders;
 
+    /** Null on the connecting side, whose own requests bound what it receives. */
+    private @Nullable FrameReservation reservation;
+
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
             NettyEventLoop loop,
@@ -49,6 +53,15 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         this.receiveBuffer = channel.config().getRecvByteBufAllocator();
         this.expectedHandshake = expectedHandshake;
         channel.pipeline().addLast(new ChannelEvents());
+    }
+
+    /** Charges incomplete frames to {@code budget}, and fails the connection if it is exhausted. */
+    void limitFrames(SharedByteBudget budget) {
+        reservation = new FrameReservation(
+                budget,
+                loop,
+                channel.config()::isAutoRead,
+                () -> failConnection(ErrorCode.UNAVAILABLE, "the peer does not complete its frame"));
     }
 
     @Override
@@ -97,6 +110,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     void closeTransport() {
         ReferenceCountUtil.release(pendingHeaders);
         pendingHeaders = null;
+        releaseFrame();
         channel.close();
     }
 
@@ -148,15 +162,26 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         }
         int frameLength = (int) (PREFIX_BYTES + messageLength + payloadLength);
         if (input.readableBytes() < frameLength) {
+            if (reservation != null && !reservation.tryReserveFrame(frameLength)) {
+                throw LeaseFsException.create(
+                        ErrorCode.UNAVAILABLE, "no receive memory is left for a frame of %d bytes", frameLength);
+            }
             receiveBuffer.setFrameLength(frameLength);
             return false;
         }
+        releaseFrame();
         R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
         input.skipBytes(PREFIX_BYTES + (int) messageLength);
         ByteBuf payload = receiveBuffer.readPayload((int) payloadLength);
         deliverMessage(message, payload);
         payload.release();
         return true;
+    }
+
+    private void releaseFrame() {
+        if (reservation != null) {
+            reservation.releaseFrame();
+        }
     }
 
     private ByteBuf reserveHeaderBytes(int length) {

@@ -2,6 +2,7 @@ package io.leasefs.protocol.transport;
 
 import com.google.protobuf.Message;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,7 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final String clusterId;
     private final Map<String, Acceptor<?, ?>> acceptors;
+    private final SharedByteBudget frameBudget;
     private final String peerAddress;
     private final ReceiveBuffer receiveBuffer;
     private final Future<?> timeout;
@@ -31,7 +33,12 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
     private boolean isRejected;
 
     DataHandshakeHandler(
-            SocketChannel channel, String clusterId, Map<String, Acceptor<?, ?>> acceptors, long timeoutMillis) {
+            SocketChannel channel,
+            String clusterId,
+            Map<String, Acceptor<?, ?>> acceptors,
+            SharedByteBudget frameBudget,
+            long timeoutMillis) {
+        this.frameBudget = frameBudget;
         this.channel = channel;
         this.clusterId = clusterId;
         this.acceptors = acceptors;
@@ -106,6 +113,7 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
             channel.pipeline().remove(this);
             var connection =
                     new DataConnection<R, Q>(loop, acceptor.protocol().requestPrototype(), peerAddress, channel, null);
+            connection.limitFrames(frameBudget);
             connection.setReadEnabled(true);
             connection.attachListener(acceptor.listenerFactory());
             connection.decodeFrames();

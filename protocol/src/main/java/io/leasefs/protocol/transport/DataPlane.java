@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -32,6 +33,10 @@ final class DataPlane implements AutoCloseable {
     private static final WriteBufferWaterMark WATERMARKS =
             new WriteBufferWaterMark(Sockets.HIGH_WATERMARK_BYTES / 2, Sockets.HIGH_WATERMARK_BYTES);
 
+    /** For the incomplete frames of accepted connections. The JVM's limit of direct memory is that of its heap. */
+    static final long FRAME_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    private final SharedByteBudget frameBudget = new SharedByteBudget(FRAME_BUDGET_BYTES);
     private final String clusterId;
     private final Map<String, Acceptor<?, ?>> acceptors = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
@@ -68,7 +73,7 @@ final class DataPlane implements AutoCloseable {
                         initializeChannel(channel);
                         channel.pipeline()
                                 .addLast(new DataHandshakeHandler(
-                                        channel, clusterId, acceptors, handshakeTimeoutMillis));
+                                        channel, clusterId, acceptors, frameBudget, handshakeTimeoutMillis));
                     }
                 })
                 .bind(address)

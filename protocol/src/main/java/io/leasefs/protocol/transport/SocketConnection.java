@@ -1,5 +1,6 @@
 package io.leasefs.protocol.transport;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.leasefs.protocol.Protocols;
@@ -36,7 +37,8 @@ abstract class SocketConnection<S extends Message, R extends Message> implements
     @SuppressWarnings("unchecked") // The parser of a generated message returns that message's class.
     SocketConnection(NettyEventLoop loop, R receivedPrototype, String peerAddress, int maxPayloadBytes) {
         this.loop = loop;
-        this.parser = (Parser<R>) receivedPrototype.getParserForType();
+        // Unknown fields would let a peer attach megabytes to a small request that is queued or logged.
+        this.parser = DiscardUnknownFieldsParser.wrap((Parser<R>) receivedPrototype.getParserForType());
         this.peerAddress = peerAddress;
         this.maxPayloadBytes = maxPayloadBytes;
     }

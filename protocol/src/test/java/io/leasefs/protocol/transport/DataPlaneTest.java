@@ -5,6 +5,7 @@ import static io.leasefs.protocol.transport.LoopbackFixture.takeElement;
 import static io.leasefs.protocol.transport.LoopbackFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -153,6 +154,32 @@ final class DataPlaneTest {
                         .contains("oversized frame");
             }
         }
+    }
+
+    @Test
+    void refusesIncompleteFramesBeyondBudgetOfAllConnections() throws Exception {
+        int frameBytes = Protocols.MAX_MESSAGE_BYTES + Protocols.MAX_MESSAGE_PAYLOAD_BYTES;
+        byte[] prefix = ByteBuffer.allocate(8)
+                .putInt(Protocols.MAX_MESSAGE_BYTES)
+                .putInt(Protocols.MAX_MESSAGE_PAYLOAD_BYTES)
+                .array();
+        List<Endpoint> endpoints = new ArrayList<>();
+        try (Closer sockets = Closer.create()) {
+            while (endpoints.size() < DataPlane.FRAME_BUDGET_BYTES / frameBytes + 2) {
+                sockets.register(openSocket(fixture.address)).getOutputStream().write(Bytes.concat(HANDSHAKE, prefix));
+                endpoints.add(takeElement(fixture.acceptedEndpoints));
+            }
+            waitUntil(() -> endpoints.stream()
+                    .flatMap(endpoint -> endpoint.closeCauses.stream())
+                    .anyMatch(cause -> cause.getMessage().contains("no receive memory")));
+        }
+        waitUntil(() -> endpoints.stream().noneMatch(endpoint -> endpoint.closeCauses.isEmpty()));
+
+        Endpoint client = fixture.connectClient();
+        ByteBuf payload = Unpooled.wrappedBuffer(new byte[Protocols.MAX_MESSAGE_PAYLOAD_BYTES]);
+        client.runOnLoop(() -> client.connection.send(BytesValue.getDefaultInstance(), payload));
+        assertThat(takeElement(takeElement(fixture.acceptedEndpoints).messages).payload())
+                .hasSize(Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
     }
 
     @Test

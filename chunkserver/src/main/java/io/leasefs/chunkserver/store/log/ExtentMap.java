@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.leasefs.chunkserver.wire.ExtentList;
 import io.leasefs.chunkserver.wire.MoveRecord;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
@@ -26,6 +28,9 @@ final class ExtentMap {
     }
 
     static ExtentMap decodeExtents(ExtentList extents) {
+        checkArgument(
+                extents.getAddressesCount() == extents.getLengthsCount(),
+                "the columns of an extent list differ in length");
         ExtentMap map = EMPTY;
         for (int index = 0; index < extents.getAddressesCount(); index++) {
             map = map.appendExtent(extents.getAddresses(index), extents.getLengths(index));
@@ -70,6 +75,7 @@ final class ExtentMap {
     }
 
     ExtentMap appendExtent(long address, int length) {
+        checkArgument(length > 0, "an extent has the length %s", length);
         boolean isFull = count == positions.length;
         long[] newPositions = isFull ? Arrays.copyOf(positions, 2 * count + 2) : positions;
         long[] newAddresses = isFull ? Arrays.copyOf(addresses, 2 * count + 2) : addresses;

@@ -19,13 +19,16 @@ final class ExtentReader implements ReadableFile {
         this.extents = extents;
     }
 
-    /** Reads {@code length} bytes at one address. Bytes beyond the end of the segment read as zeros. */
+    /** Reads {@code length} bytes at one address, which must lie within their segment. */
     static ByteBuffer readBlob(Disk disk, long address, int length) throws IOException {
-        ByteBuffer blob = ByteBuffer.allocate(length);
-        try (var reader = new ExtentReader(disk, ExtentMap.EMPTY.appendExtent(address, length))) {
-            reader.readBytes(blob, 0);
+        try (DiskFile file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(address)))) {
+            if (length < 0 || Addresses.getPosition(address) + length > file.getSize()) {
+                throw new IOException("%d bytes at address %x exceed their segment".formatted(length, address));
+            }
+            ByteBuffer blob = ByteBuffer.allocate(length);
+            file.readBytes(blob, Addresses.getPosition(address));
+            return blob.clear();
         }
-        return blob.clear();
     }
 
     @Override

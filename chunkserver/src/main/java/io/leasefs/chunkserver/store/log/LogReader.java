@@ -103,7 +103,7 @@ final class LogReader {
                             extents.getSizeBytes(),
                             chunkId,
                             seal.getVersion()));
-        } catch (IOException error) {
+        } catch (IOException | IllegalArgumentException error) {
             throw new DamagedReplicaException("replica of chunk " + chunkId + ": " + error, error);
         }
     }

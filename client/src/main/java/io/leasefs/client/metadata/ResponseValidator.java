@@ -1,0 +1,90 @@
+package io.leasefs.client.metadata;
+
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.ChunkList;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EditResult;
+import io.leasefs.protocol.wire.LeaseGrant;
+import io.leasefs.protocol.wire.MetadataRequestOrBuilder;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.OpenChunk;
+import io.leasefs.protocol.wire.SealedChunk;
+import io.leasefs.protocol.wire.SessionGrant;
+import java.time.Duration;
+
+/** Checks the form of a metadata response once, so that the rest of the client can rely on it. */
+final class ResponseValidator {
+    private static final long MIN_LEASE_TIMEOUT_MILLIS = 100;
+    private static final long MAX_LEASE_TIMEOUT_MILLIS = Duration.ofDays(365).toMillis();
+    private static final long MIN_CHUNK_SIZE_BYTES = 1 << 10;
+
+    private ResponseValidator() {}
+
+    static boolean isValidResponse(MetadataRequestOrBuilder request, MetadataResponse response) {
+        if (response.hasFailure()) {
+            return true;
+        }
+        return switch (request.getBodyCase()) {
+            case OPEN_SESSION -> isValidSession(response.getSession());
+            case EDIT -> response.hasEditResult() && isValidEditResult(request.getEdit(), response.getEditResult());
+            case STAT_PATH ->
+                response.hasStatus() && isValidOffset(response.getStatus().getLength());
+            case LIST -> response.hasListing() && isValidPage(request, response.getListing());
+            case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
+            case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
+            case GET_STATUS -> response.hasClusterStatus();
+            case PING, RENEW_SESSION_ID, CLOSE_SESSION_ID, REPORT_BAD_REPLICA, ADMIN, BODY_NOT_SET -> true;
+        };
+    }
+
+    private static boolean isValidSession(SessionGrant grant) {
+        return grant.getLeaseTimeoutMillis() >= MIN_LEASE_TIMEOUT_MILLIS
+                && grant.getLeaseTimeoutMillis() <= MAX_LEASE_TIMEOUT_MILLIS
+                && grant.getChunkSizeBytes() >= MIN_CHUNK_SIZE_BYTES
+                && grant.getChunkSizeBytes() <= Integer.MAX_VALUE;
+    }
+
+    private static boolean isValidEditResult(EditRequest request, EditResult result) {
+        LeaseGrant grant = result.getLease();
+        return !(request.hasCreate() || request.hasAppendPath())
+                || (grant.hasLease() && isValidOffset(grant.getLength()) && grant.getNextChunkIndex() >= 0);
+    }
+
+    /** A page with has_more must advance, or a listing would never end. */
+    private static boolean isValidPage(MetadataRequestOrBuilder request, DirectoryPage page) {
+        int entryCount = page.getEntriesCount();
+        if (entryCount == 0) {
+            return page.getIsDirectory() && !page.getHasMore();
+        }
+        String lastName = page.getEntries(entryCount - 1).getName();
+        return !page.getHasMore() || lastName.compareTo(request.getList().getStartAfterName()) > 0;
+    }
+
+    private static boolean isValidChunkList(ChunkList list) {
+        long endOffset = 0;
+        for (SealedChunk chunk : list.getSealedChunksList()) {
+            if (chunk.getStartOffset() < endOffset || chunk.getEndOffset() <= chunk.getStartOffset()) {
+                return false;
+            }
+            endOffset = chunk.getEndOffset();
+        }
+        int chunkIndex = -1;
+        for (OpenChunk chunk : list.getOpenChunksList()) {
+            if (chunk.getChunkIndex() <= chunkIndex || chunk.getMembersCount() != Protocols.REPLICA_COUNT) {
+                return false;
+            }
+            chunkIndex = chunk.getChunkIndex();
+        }
+        return list.hasStatus()
+                && isValidOffset(list.getStatus().getLength())
+                && isValidOffset(list.getSealedLength())
+                && endOffset <= list.getSealedLength()
+                && list.getOpenChunksCount() <= Protocols.MAX_OPEN_CHUNKS;
+    }
+
+    private static boolean isValidOffset(long offset) {
+        return offset >= 0 && offset < Packets.MAX_FILE_BYTES;
+    }
+}
