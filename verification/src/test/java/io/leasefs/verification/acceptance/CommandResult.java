@@ -12,31 +12,31 @@ import java.io.IOException;
 import java.util.List;
 
 /** The outcome of one run of {@code bin/leasefs}. */
-record CommandResult(int exitCode, ByteString stdout, String stderr) {
+public record CommandResult(int exitCode, ByteString stdout, String stderr) {
     @CanIgnoreReturnValue
-    CommandResult assertSuccess() {
+    public CommandResult assertSuccess() {
         assertThat(exitCode).as("exit code; stderr: %s", stderr).isZero();
         assertThat(stderr).doesNotContain("WARNING", "SLF4J", "Exception");
         return this;
     }
 
-    void assertFailure(String... expectedFragments) {
+    public void assertFailure(String... expectedFragments) {
         assertError(1, expectedFragments);
     }
 
-    void assertUsageError(String... expectedFragments) {
+    public void assertUsageError(String... expectedFragments) {
         assertError(2, expectedFragments);
     }
 
-    String getText() {
+    public String getText() {
         return stdout.toString(UTF_8);
     }
 
-    List<String> getLines() {
+    public List<String> getLines() {
         return getText().lines().toList();
     }
 
-    JsonNode parseJson() throws IOException {
+    public JsonNode parseJson() throws IOException {
         return new ObjectMapper().readTree(assertSuccess().getText());
     }
 

@@ -9,19 +9,19 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs {@code bin/leasefs} in the C locale, and kills the commands that are still running when it is closed. */
-final class CommandRunner implements AutoCloseable {
+public final class CommandRunner implements AutoCloseable {
     private final Map<String, String> environment;
     private final List<Process> processes = new ArrayList<>();
 
     /** {@code homeDirectory} replaces the user's home, so that no command finds a real default cluster. */
-    CommandRunner(Path homeDirectory, Path clientConfigFile) {
+    public CommandRunner(Path homeDirectory, Path clientConfigFile) {
         environment = Map.of(
                 "LC_ALL", "C",
                 "HOME", homeDirectory.toString(),
                 "LEASEFS_CONFIG", clientConfigFile.toString());
     }
 
-    ProcessBuilder createProcessBuilder(String... arguments) {
+    public ProcessBuilder createProcessBuilder(String... arguments) {
         ProcessBuilder builder = Launcher.createProcessBuilder(arguments);
         builder.environment().putAll(environment);
         builder.environment()
@@ -31,26 +31,26 @@ final class CommandRunner implements AutoCloseable {
         return builder;
     }
 
-    Process startProcess(ProcessBuilder builder) throws IOException {
+    public Process startProcess(ProcessBuilder builder) throws IOException {
         processes.add(builder.start());
         return processes.getLast();
     }
 
-    RunningCommand startCommand(String... arguments) throws IOException {
+    public RunningCommand startCommand(String... arguments) throws IOException {
         return new RunningCommand(startProcess(createProcessBuilder(arguments)));
     }
 
-    CommandResult runCommand(String... arguments) throws Exception {
+    public CommandResult runCommand(String... arguments) throws Exception {
         return runCommand(createProcessBuilder(arguments));
     }
 
-    CommandResult runCommand(ProcessBuilder builder) throws Exception {
+    public CommandResult runCommand(ProcessBuilder builder) throws Exception {
         var command = new RunningCommand(startProcess(builder));
         command.closeInput();
         return command.waitForExit();
     }
 
-    CommandResult runWithInput(byte[] input, String... arguments) throws Exception {
+    public CommandResult runWithInput(byte[] input, String... arguments) throws Exception {
         RunningCommand command = startCommand(arguments);
         command.writeInput(input);
         command.closeInput();

@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 
 /** Waits for conditions. The timeout only ends a test that is stuck; it does not assert speed. */
-final class Conditions {
+public final class Conditions {
     static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private Conditions() {}
 
-    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
         var deadline = new Deadline(TIMEOUT);
         while (!condition.call()) {
             deadline.waitForNextPoll("waiting until " + description);

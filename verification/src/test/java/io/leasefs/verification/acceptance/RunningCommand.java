@@ -13,48 +13,48 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** A process whose output is collected while it runs. */
-final class RunningCommand {
+public final class RunningCommand {
     private final Process process;
     private final ByteString.Output stdout = ByteString.newOutput();
     private final ByteString.Output stderr = ByteString.newOutput();
     private final List<Thread> collectors;
 
-    RunningCommand(Process process) {
+    public RunningCommand(Process process) {
         this.process = process;
         this.collectors = List.of(
                 startCollector(process.getInputStream(), stdout), startCollector(process.getErrorStream(), stderr));
     }
 
-    void writeInput(byte[] bytes) throws IOException {
+    public void writeInput(byte[] bytes) throws IOException {
         process.getOutputStream().write(bytes);
         process.getOutputStream().flush();
     }
 
-    void closeInput() throws IOException {
+    public void closeInput() throws IOException {
         process.getOutputStream().close();
     }
 
-    void sendSignal(String signalName) throws IOException {
+    public void sendSignal(String signalName) throws IOException {
         ProcessSignals.sendSignal(process.pid(), signalName);
     }
 
     /** Returns the bytes that are still in the stdin pipe. */
-    int countUnreadInputBytes() throws IOException {
+    public int countUnreadInputBytes() throws IOException {
         try (var pipe = new FileInputStream("/proc/" + process.pid() + "/fd/0")) {
             return pipe.available();
         }
     }
 
-    int getOutputSize() {
+    public int getOutputSize() {
         return stdout.size();
     }
 
-    String getErrorText() {
+    public String getErrorText() {
         return stderr.toByteString().toString(UTF_8);
     }
 
     /** Returns the lengths that {@code record} has printed so far. */
-    List<Long> getAcknowledgedLengths() {
+    public List<Long> getAcknowledgedLengths() {
         String text = stdout.toByteString().toString(UTF_8);
         return text.substring(0, text.lastIndexOf('\n') + 1)
                 .lines()
@@ -62,14 +62,14 @@ final class RunningCommand {
                 .toList();
     }
 
-    void waitForAcknowledgement(long length) throws Exception {
+    public void waitForAcknowledgement(long length) throws Exception {
         Conditions.waitUntil("length " + length + " is acknowledged", () -> {
             assertThat(process.isAlive()).as("is running: %s", getErrorText()).isTrue();
             return getAcknowledgedLengths().contains(length);
         });
     }
 
-    CommandResult waitForExit() throws InterruptedException {
+    public CommandResult waitForExit() throws InterruptedException {
         assertThat(process.waitFor(Conditions.TIMEOUT))
                 .as("has exited: %s", getErrorText())
                 .isTrue();

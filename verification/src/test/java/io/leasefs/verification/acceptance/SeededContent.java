@@ -11,11 +11,11 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** An endless, incompressible byte sequence in which each byte depends only on the seed and its offset. */
-record SeededContent(long seed) {
+public record SeededContent(long seed) {
     private static final int BLOCK_BYTES = 4096;
     private static final HashFunction BLOCK_HASH = Hashing.farmHashFingerprint64();
 
-    byte[] generateBytes(long offset, int length) {
+    public byte[] generateBytes(long offset, int length) {
         int skipCount = (int) (offset % BLOCK_BYTES);
         var blocks = ByteBuffer.allocate(Math.ceilDiv(skipCount + length, BLOCK_BYTES) * BLOCK_BYTES);
         for (long blockIndex = offset / BLOCK_BYTES; blocks.hasRemaining(); blockIndex++) {
@@ -33,7 +33,7 @@ record SeededContent(long seed) {
     }
 
     /** Asserts that all of {@code input} is a prefix of this content, and returns its length. */
-    long verifyStream(InputStream input) throws IOException {
+    public long verifyStream(InputStream input) throws IOException {
         byte[] buffer = new byte[1 << 20];
         long offset = 0;
         for (int count; (count = input.readNBytes(buffer, 0, buffer.length)) > 0; offset += count) {

@@ -16,39 +16,39 @@ import java.time.Duration;
 import java.util.List;
 
 /** A temporary multi-process cluster, with a Java client and a runner for commands. */
-record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunner commands) implements AutoCloseable {
+public record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunner commands) implements AutoCloseable {
     /** Three metadata servers, six chunk servers, 4 MiB chunks and 10 s leases. */
     static final ClusterSettings ACCEPTANCE_SETTINGS =
             ClusterSettings.DEFAULT.withChunkSizeBytes(4 << 20).withLeaseTimeout(Duration.ofSeconds(10));
 
-    static TestCluster startCluster(ClusterSettings settings) throws IOException {
+    public static TestCluster startCluster(ClusterSettings settings) throws IOException {
         LocalCluster nodes = LocalCluster.startTemporary(settings);
         return new TestCluster(
                 nodes, connectClient(nodes), new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile()));
     }
 
-    static LeaseFsClient connectClient(LocalCluster nodes) throws IOException {
+    public static LeaseFsClient connectClient(LocalCluster nodes) throws IOException {
         return LeaseFsClient.connect(ClientConfig.load(nodes.getClientConfigFile()));
     }
 
     /** Asserts that every visible byte of {@code path} matches {@code content}, and returns the length. */
-    long verifyFile(String path, SeededContent content) throws IOException {
+    public long verifyFile(String path, SeededContent content) throws IOException {
         try (InputStream input = client.openFile(path)) {
             return content.verifyStream(input);
         }
     }
 
-    void writeFile(String path, SeededContent content, int length) throws IOException {
+    public void writeFile(String path, SeededContent content, int length) throws IOException {
         try (OutputStream output = client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true))) {
             output.write(content.generateBytes(0, length));
         }
     }
 
-    void waitUntilClosed(String path) throws Exception {
+    public void waitUntilClosed(String path) throws Exception {
         waitUntil(path + " is closed", () -> !client.getStatus(path).isOpen());
     }
 
-    void waitUntilFullyReplicated() throws Exception {
+    public void waitUntilFullyReplicated() throws Exception {
         waitUntil("every chunk has three replicas", () -> {
             var storage = client.getClusterStatus().getStorage();
             return storage.getIsViewComplete()
@@ -58,7 +58,7 @@ record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunner comma
     }
 
     /** Returns the chunk servers that hold the byte of {@code path} at {@code offset}. */
-    List<LocalNode> findReplicaServers(String path, long offset) throws IOException {
+    public List<LocalNode> findReplicaServers(String path, long offset) throws IOException {
         List<String> addresses = client.getChunkLocations(path, offset, 1).getFirst().servers().stream()
                 .map(ServerEndpoint::getAddress)
                 .toList();

@@ -1,0 +1,138 @@
+package io.leasefs.verification.healing;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.verification.acceptance.SeededContent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class MetadataRefillTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+    private static final int IMAGE_VERSION_POSITION = 11;
+
+    private static HealingFixture fixture;
+    private static List<LocalNode> servers;
+    private static int directoryCount;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        fixture = new HealingFixture(
+                HealingFixture.SETTINGS.withMetadataServerCount(3).withChunkServerCount(3));
+        servers = fixture.nodes.getMetadataServers();
+        HealingFixture.addSetting(servers, "image.threshold=4KiB");
+        fixture.nodes.start();
+        fixture.putFile("/file", CONTENT, 1000).assertSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".log", "/image"})
+    void refillsDamagedServerFromItsPeers(String fileSuffix) throws Exception {
+        LocalNode server = stopServerWithImage();
+        Path file = findLargestFile(server, fileSuffix);
+        flipBit(file, (int) Files.size(file) / 2);
+
+        fixture.nodes.startNode(server);
+        waitUntilRefilled(server);
+        assertThat(server.getDataDirectory().resolve("damaged")).isDirectory();
+        HealingFixture.deleteDirectory(server.getDataDirectory().resolve("damaged"));
+
+        assertServesAloneAfterOverride(server);
+    }
+
+    @Test
+    void refusesToStartOnImageOfUnknownVersion() throws Exception {
+        LocalNode server = stopServerWithImage();
+        Path image = findLargestFile(server, "/image");
+        flipBit(image, IMAGE_VERSION_POSITION);
+
+        fixture.runCommand("metadata-server", "--config", server.getConfigFile().toString())
+                .assertFailure("format version 3, expected 1");
+
+        assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
+        flipBit(image, IMAGE_VERSION_POSITION);
+        fixture.nodes.startNode(server);
+        fixture.waitUntilNoAlerts();
+    }
+
+    /** Wipes the other servers, so that whatever is served afterwards comes from {@code survivor}. */
+    private static void assertServesAloneAfterOverride(LocalNode survivor) throws Exception {
+        List<LocalNode> others =
+                servers.stream().filter(server -> !server.equals(survivor)).toList();
+        createDirectory();
+        waitUntil(
+                "every server has applied the whole log",
+                () -> fixture.getStatus().findValuesAsText("applied_index").stream()
+                                .distinct()
+                                .count()
+                        == 1);
+        LocalCluster.killNodes(others);
+        for (LocalNode server : others) {
+            HealingFixture.deleteDirectory(server.getDataDirectory());
+        }
+        fixture.nodes.startNodes(others);
+
+        String address = others.getFirst().getAddress();
+        JsonNode alert = fixture.waitForAlert("vote_gate_closed", address + " does not vote", "has no state");
+        fixture.runRemedy(alert, "admin", "override-vote-gate", address);
+
+        assertThat(fixture.verifyFile("/file", CONTENT)).isEqualTo(1000);
+        assertThat(fixture.runCommand("ls", "/").assertSuccess().getLines()).hasSize(directoryCount + 1);
+        for (LocalNode server : others) {
+            waitUntilRefilled(server);
+        }
+    }
+
+    private static LocalNode stopServerWithImage() throws Exception {
+        LocalNode server = servers.getFirst();
+        Path images = server.getDataDirectory().resolve("raft/images");
+        waitUntil("an image exists", () -> {
+            createDirectory();
+            return String.join(" ", images.toFile().list()).contains("snapshot_");
+        });
+        server.stop();
+        return server;
+    }
+
+    private static void createDirectory() throws IOException {
+        fixture.cluster.client().createDirectory("/" + "d".repeat(200) + directoryCount++, false);
+    }
+
+    private static void waitUntilRefilled(LocalNode server) throws Exception {
+        Path directory = server.getDataDirectory().resolve("raft");
+        fixture.waitUntilNoAlerts();
+        waitUntil(
+                server + " is refilled",
+                () -> Files.exists(directory) && !Files.exists(directory.resolve("incomplete")));
+    }
+
+    private static Path findLargestFile(LocalNode server, String suffix) throws IOException {
+        return HealingFixture.listFiles(server.getDataDirectory().resolve("raft")).stream()
+                .filter(file ->
+                        file.toString().endsWith(suffix) && !file.getParent().endsWith("temp"))
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+
+    private static void flipBit(Path file, int position) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[position] ^= 2;
+        Files.write(file, bytes);
+    }
+}

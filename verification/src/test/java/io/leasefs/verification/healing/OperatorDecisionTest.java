@@ -1,0 +1,165 @@
+package io.leasefs.verification.healing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.verification.acceptance.SeededContent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Each case in which the cluster waits: the status names the cause and a command, and that command ends the wait. */
+final class OperatorDecisionTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+    private static final int FILE_BYTES = 1000;
+
+    private static HealingFixture fixture;
+    private static LocalNode metadataServer;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        fixture = new HealingFixture(HealingFixture.SETTINGS.withChunkServerCount(6));
+        fixture.nodes.start();
+        metadataServer = fixture.nodes.getMetadataServers().getFirst();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        fixture.close();
+    }
+
+    @AfterEach
+    void restoreCluster() throws Exception {
+        fixture.nodes.start();
+        fixture.waitUntilNoAlerts();
+        fixture.cluster.waitUntilFullyReplicated();
+        for (var entry : fixture.cluster.client().listDirectory("/")) {
+            fixture.cluster.client().deletePath(entry.path(), true);
+        }
+    }
+
+    @Test
+    void declaringServersDeadEndsIncompleteViewAndSuspectedPartition() throws Exception {
+        List<LocalNode> holders = putFile("/file");
+        List<LocalNode> lostServers = new ArrayList<>(holders.subList(0, 2));
+        lostServers.add(listOtherServers(holders).getFirst());
+        LocalCluster.killNodes(lostServers);
+        metadataServer.kill();
+        fixture.nodes.startNode(metadataServer);
+
+        String[] names = lostServers.stream().map(LocalNode::getName).toArray(String[]::new);
+        JsonNode viewAlert = fixture.waitForAlert("view_incomplete", names);
+        JsonNode partitionAlert = fixture.waitForAlert("partition_suspected", names);
+        assertThat(fixture.getStatus().get("issued_copy_count").asLong()).isZero();
+        assertThat(viewAlert.get("remedy")).isEqualTo(partitionAlert.get("remedy"));
+        fixture.runRemedy(viewAlert, "admin", "declare-dead");
+
+        fixture.cluster.waitUntilFullyReplicated();
+        assertThat(fixture.verifyFile("/file", CONTENT)).isEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void namesFilesWithMissingChunksUntilOneServerReturns() throws Exception {
+        List<LocalNode> holders = putFile("/file");
+        LocalCluster.killNodes(holders);
+        fixture.runRemedy(fixture.waitForAlert("partition_suspected"), "admin", "declare-dead");
+
+        assertThat(fixture.waitForAlert("chunks_missing", "/file").get("remedy").asText())
+                .contains("`leasefs fsck`");
+        assertThat(fixture.runCommand("fsck").getText()).contains("/file", "1 missing");
+
+        fixture.nodes.startNode(holders.getFirst());
+        fixture.cluster.waitUntilFullyReplicated();
+        assertThat(fixture.verifyFile("/file", CONTENT)).isEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void recoveryWaitsForServersThenForAcceptanceOfLoss() throws Exception {
+        fixture.abandonRecording("/stuck", CONTENT, FILE_BYTES);
+        List<LocalNode> members = fixture.cluster.findReplicaServers("/stuck", 0);
+        LocalCluster.killNodes(members);
+        assertThat(fixture.cluster.client().startLeaseRecovery("/stuck")).isFalse();
+
+        JsonNode alert = fixture.waitForAlert(
+                "recovery_waits_for_servers", "/stuck", members.getFirst().getName());
+        assertThat(alert.get("remedy").asText()).contains("`leasefs admin remove-server NAME`");
+        for (LocalNode member : members) {
+            HealingFixture.deleteDirectory(member.getDataDirectory());
+            fixture.runCommand("admin", "remove-server", member.getName()).assertSuccess();
+        }
+
+        fixture.runRemedy(
+                fixture.waitForAlert("recovery_data_missing", "/stuck"), "admin", "accept-data-loss", "/stuck");
+        fixture.cluster.waitUntilClosed("/stuck");
+        assertThat(fixture.verifyFile("/stuck", CONTENT)).isZero();
+    }
+
+    @Test
+    void recoveryFromOneReplicaWaitsForItsCopy() throws Exception {
+        fixture.abandonRecording("/stuck", CONTENT, FILE_BYTES);
+        LocalCluster.killNodes(fixture.cluster.findReplicaServers("/stuck", 0).subList(0, 2));
+        metadataServer.kill();
+        fixture.nodes.startNode(metadataServer);
+        assertThat(fixture.cluster.client().startLeaseRecovery("/stuck")).isFalse();
+
+        fixture.runRemedy(fixture.waitForAlert("recovery_waits_for_copy", "/stuck"), "admin", "declare-dead");
+
+        fixture.cluster.waitUntilClosed("/stuck");
+        assertThat(fixture.verifyFile("/stuck", CONTENT)).isEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void restoredMetadataWaitsForAcceptanceAndKeepsUnknownReplicasUntilTheyAreDeleted() throws Exception {
+        putFile("/kept");
+        metadataServer.stop();
+        Path backup = fixture.nodes.getDirectory().resolve("backup");
+        copyDirectory(metadataServer.getDataDirectory(), backup);
+        fixture.nodes.startNode(metadataServer);
+        putFile("/lost");
+        metadataServer.stop();
+        HealingFixture.deleteDirectory(metadataServer.getDataDirectory());
+        Files.move(backup, metadataServer.getDataDirectory());
+        fixture.nodes.startNode(metadataServer);
+
+        fixture.runRemedy(fixture.waitForAlert("metadata_loss", "has seen"), "admin", "accept-metadata-loss");
+
+        assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
+        fixture.runCommand("stat", "/lost").assertFailure("does not exist");
+        putFile("/new");
+        fixture.runRemedy(fixture.waitForAlert("unknown_replicas", "3 replicas"), "admin", "delete-unknown-replicas");
+
+        fixture.waitUntilNoAlerts();
+        assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
+        assertThat(fixture.verifyFile("/new", CONTENT)).isEqualTo(FILE_BYTES);
+    }
+
+    /** Returns the servers that hold the file. */
+    private static List<LocalNode> putFile(String path) throws Exception {
+        fixture.cluster.writeFile(path, CONTENT, FILE_BYTES);
+        fixture.cluster.waitUntilFullyReplicated();
+        return fixture.cluster.findReplicaServers(path, 0);
+    }
+
+    private static List<LocalNode> listOtherServers(List<LocalNode> servers) {
+        return fixture.nodes.getChunkServers().stream()
+                .filter(server -> !servers.contains(server))
+                .toList();
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}
