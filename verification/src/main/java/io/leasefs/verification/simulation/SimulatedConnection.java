@@ -293,14 +293,18 @@ final class SimulatedConnection implements Connection<Message> {
             scheduler.writeTrace("%s %s", envelope.isHeartbeat() ? "HEARTBEAT" : "MESSAGE", envelope);
         }
         network.notifyDelivery(envelope);
-        if (listener == null) {
-            return;
+        for (var delivery : network.rewriteMessage(new MessageRewriter.Delivery(envelope.message(), frame.payload))) {
+            if (listener == null) {
+                return;
+            }
+            ByteBuf payload = delivery.payload().length == 0
+                    ? Unpooled.EMPTY_BUFFER
+                    : receiver.getAllocator()
+                            .heapBuffer(delivery.payload().length)
+                            .writeBytes(delivery.payload());
+            listener.onMessage(delivery.message(), payload);
+            payload.release();
         }
-        ByteBuf payload = frame.payload.length == 0
-                ? Unpooled.EMPTY_BUFFER
-                : receiver.getAllocator().heapBuffer(frame.payload.length).writeBytes(frame.payload);
-        listener.onMessage(envelope.message(), payload);
-        payload.release();
     }
 
     private void reportClose() {

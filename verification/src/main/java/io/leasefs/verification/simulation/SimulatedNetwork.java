@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedNetwork {
     private static final int MAX_HOST_COUNT = 256;
+    private static final String UNUSED_HOST_NAME = "unused";
 
     private final Scheduler scheduler;
     private final Map<String, SimulatedHost> hostsByAddress = new LinkedHashMap<>();
@@ -28,6 +29,7 @@ public final class SimulatedNetwork {
     private final List<Consumer<Envelope>> sendObservers = new ArrayList<>();
     private final List<Consumer<Envelope>> deliveryObservers = new ArrayList<>();
     private final LinkedHashSet<Partition> partitions = new LinkedHashSet<>();
+    private @Nullable MessageRewriter rewriter;
     private long minLatencyNanos = 50_000;
     private long maxLatencyNanos = 500_000;
     private double stallProbability;
@@ -121,6 +123,12 @@ public final class SimulatedNetwork {
         return addRule(MessageRule.Action.CORRUPT, predicate.and(envelope -> envelope.payloadLength() > 0));
     }
 
+    /** Passes every arriving message through {@code newRewriter}. An address without a host then refuses connections. */
+    public void rewriteMessages(MessageRewriter newRewriter) {
+        rewriter = newRewriter;
+        addHost(UNUSED_HOST_NAME);
+    }
+
     /** Ends every rule, and releases the held messages. */
     public void removeRules() {
         rules.clear();
@@ -147,6 +155,9 @@ public final class SimulatedNetwork {
 
     SimulatedHost getHostByAddress(String address) {
         SimulatedHost host = hostsByAddress.get(address);
+        if (host == null && rewriter != null) {
+            host = hostsByAddress.get(UNUSED_HOST_NAME + ":7000");
+        }
         if (host == null) {
             throw new InvariantViolation("connection-contract", "no host has the address \"" + address + "\"");
         }
@@ -163,6 +174,10 @@ public final class SimulatedNetwork {
         return scheduler.drawChance(stallProbability)
                 ? latencyNanos + scheduler.drawLogUniform(1_000_000, maxStallNanos)
                 : latencyNanos;
+    }
+
+    List<MessageRewriter.Delivery> rewriteMessage(MessageRewriter.Delivery delivery) {
+        return rewriter == null ? List.of(delivery) : rewriter.rewriteMessage(delivery);
     }
 
     boolean drawBitFlip() {
