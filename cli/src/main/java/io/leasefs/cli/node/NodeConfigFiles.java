@@ -103,7 +103,8 @@ public final class NodeConfigFiles {
                     file.getSize(SCRUB_RATE, defaults.scrubBytesPerSecond()),
                     file.getSize(COPY_RATE, defaults.copyBytesPerSecond()),
                     defaults.writeBufferBytes(),
-                    defaults.maxSegmentBytes());
+                    defaults.maxSegmentBytes(),
+                    defaults.sliceReplicaCount());
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
