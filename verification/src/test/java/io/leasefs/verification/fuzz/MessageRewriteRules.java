@@ -1,5 +1,7 @@
 package io.leasefs.verification.fuzz;
 
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
@@ -47,7 +49,7 @@ final class MessageRewriteRules implements MessageRewriter {
         Rule(FuzzInput input) {
             field = input.readElement(FIELDS);
             firstMatchIndex = input.readIndex(1 << input.readIndex(7));
-            maxMatchCount = input.readChance(3) ? 16 : 1;
+            maxMatchCount = input.readChance(2) ? 64 : 1;
             mutation = input.readBytes(RULE_BYTES);
         }
 
@@ -60,7 +62,13 @@ final class MessageRewriteRules implements MessageRewriter {
 
         List<Delivery> applyRule(Delivery original) {
             var input = new FuzzInput(mutation);
-            int order = input.readIndex(8);
+int order = input.readIndex(8);
+if (matchIndex > firstMatchIndex) {
+// A cluster run is expensive, so each further match gets another mutation.
+var derivedMutation = new byte[RULE_BYTES];
+new SplittableRandom(31L * Arrays.hashCode(mutation) + matchIndex).nextBytes(derivedMutation);
+input = new FuzzInput(derivedMutation);
+}
             Delivery mutant = mutateDelivery(original, input);
             return switch (order) {
                 case 4 -> List.of(original, mutant);
