@@ -59,6 +59,9 @@ public final class CommandRunner implements AutoCloseable {
 
     @Override
     public void close() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // onExit waits by pid, and the pid of a command that ended long ago may belong to another process by now.
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
     }
 }

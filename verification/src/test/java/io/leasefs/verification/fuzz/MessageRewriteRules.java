@@ -1,13 +1,13 @@
 package io.leasefs.verification.fuzz;
 
-import java.util.Arrays;
-import java.util.SplittableRandom;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.verification.simulation.MessageRewriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Decodes an input as rules of equal length. A rule mutates some of the messages in which one field is set. */
@@ -62,13 +62,13 @@ final class MessageRewriteRules implements MessageRewriter {
 
         List<Delivery> applyRule(Delivery original) {
             var input = new FuzzInput(mutation);
-int order = input.readIndex(8);
-if (matchIndex > firstMatchIndex) {
-// A cluster run is expensive, so each further match gets another mutation.
-var derivedMutation = new byte[RULE_BYTES];
-new SplittableRandom(31L * Arrays.hashCode(mutation) + matchIndex).nextBytes(derivedMutation);
-input = new FuzzInput(derivedMutation);
-}
+            int order = input.readIndex(8);
+            if (matchIndex > firstMatchIndex) {
+                // A cluster run is expensive, so each further match gets another mutation.
+                var derivedMutation = new byte[RULE_BYTES];
+                new SplittableRandom(31L * Arrays.hashCode(mutation) + matchIndex).nextBytes(derivedMutation);
+                input = new FuzzInput(derivedMutation);
+            }
             Delivery mutant = mutateDelivery(original, input);
             return switch (order) {
                 case 4 -> List.of(original, mutant);
