@@ -92,6 +92,12 @@ final class Feed {
             loop.schedule(Math.max(0, dueNanos - getElapsedNanos()), this::startFlush);
             return;
         }
+        // Closing at once would add a synchronized close of all files to the last measured flushes of the other feeds.
+        long closeNanos = workload.duration().plus(workload.flushInterval()).toNanos();
+        loop.schedule(Math.max(0, closeNanos - getElapsedNanos()), this::closeRemainingFiles);
+    }
+
+    private void closeRemainingFiles() {
         List<FeedFile> requestedFiles = files.subList(0, requestedFileCount);
         requestedFiles.subList(fileIndex, requestedFileCount).forEach(this::closeFile);
         CompletableFuture.allOf(requestedFiles.stream().map(file -> file.closed).toArray(CompletableFuture[]::new))
