@@ -30,19 +30,19 @@ would support a claim of absence. `messages` is the weakest: one input is a whol
 |---|---|---|---|---|
 | `messages`, one mutation per rule | 27,175 | 3 x 420 | 8,270 | 1 |
 | `messages`, up to 64 mutations per rule | 15,878 | 4 x 200 | 7,947 | 0 |
-| `edits` | 41,506 | 60 | 828 | 0 |
-| `image` | 130,460 | 90 | 690 | 1 |
+| `edits` | 51,957 | 100 | 878 | 0 |
+| `image` | 74,607 | 100 | 698 | 1 |
 | `raft_log` | 10,912 | 80 | 186 | 2 |
 | `raft_term` | 7,110 | 80 | 63 | 2 |
 | `file_store` | 61,100 | 80 | 586 | 0 |
-| `log_store` | 14,292 | 80 | 1,291 | 3 |
+| `log_store` | 25,452 | 100 | 1,296 | 3 |
 | `state_file` | 3,545 | 80 | 1,571 | 0 |
-| `frames` | 56,965 | 60 | 315 | 0 |
+| `frames` | 75,444 | 100 | 346 | 0 |
 | `packets` | 8,105,437 | 80 | 78 | 0 |
 | `paths` | 141,736 | 80 | 49 | 0 |
 | `settings` | 63,531 | 80 | 264 | 0 |
 
-The last run of each target came after its fixes and found nothing. That of `frames` came before the frame budget.
+The last run of each target came after its fixes and found nothing.
 
 ## Findings by the fuzzers
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The scenario of {@link FullFileSystemTest} on simulated disks. */
 final class FullClusterTest {
-    private static final int CAPACITY_BYTES = 8 << 20;
+    private static final int CAPACITY_BYTES = 16 << 20;
     private static final int FLUSH_BYTES = 100_000;
 
     @ParameterizedTest(name = "{0} store, reserve taken by another program: {1}")
