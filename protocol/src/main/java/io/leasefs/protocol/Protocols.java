@@ -31,6 +31,9 @@ public final class Protocols {
     /** The largest payload of one message. */
     public static final int MAX_MESSAGE_PAYLOAD_BYTES = 2 << 20;
 
+    /** The smallest payload for {@code sendfile}. Below it a copy costs less than an extra system call and TCP segment. */
+    public static final int MIN_SENDFILE_BYTES = 96 << 10;
+
     /** The longest range of one read request. */
     public static final int MAX_READ_BYTES = 1 << 20;
 

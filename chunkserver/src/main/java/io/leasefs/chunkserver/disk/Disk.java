@@ -1,8 +1,10 @@
 package io.leasefs.chunkserver.disk;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocking file operations of one data directory. Any thread may call them.
@@ -32,6 +34,13 @@ public interface Disk {
 
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
+
+    /**
+     * Returns a range of a file if the disk knows that all of it is in memory, and otherwise null. Never blocks. The
+     * buffer may be a view of the page cache: the caller only sends or releases it, and does not read it.
+     */
+    @Nullable
+    ByteBuf findCachedBytes(String path, long position, int lengthBytes);
 
     /** Atomically renames a file within its directory, and replaces any file at {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath) throws IOException;

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,13 +17,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A data directory in the local file system. */
 public final class LocalDisk implements Disk {
     private final Path rootDirectory;
+    private final MappedFiles mappedFiles;
 
     public LocalDisk(Path rootDirectory) {
         this.rootDirectory = rootDirectory;
+        this.mappedFiles = new MappedFiles(rootDirectory);
     }
 
     @Override
@@ -36,6 +40,8 @@ public final class LocalDisk implements Disk {
             return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE, CREATE, TRUNCATE_EXISTING));
         } catch (IOException e) {
             throw translateException(e);
+        } finally {
+            mappedFiles.removeMapping(path);
         }
     }
 
@@ -62,6 +68,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
+        return mappedFiles.findCachedBytes(path, position, lengthBytes);
+    }
+
+    @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         try {
             Files.move(
@@ -70,12 +81,16 @@ public final class LocalDisk implements Disk {
                     StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw translateException(e);
+        } finally {
+            mappedFiles.removeMapping(sourcePath);
+            mappedFiles.removeMapping(targetPath);
         }
     }
 
     @Override
     public void deleteFile(String path) throws IOException {
         Files.deleteIfExists(rootDirectory.resolve(path));
+        mappedFiles.removeMapping(path);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
 public final class ReadService {
@@ -49,17 +50,28 @@ public final class ReadService {
                 connection -> new ReadSession(this, budget, connection));
     }
 
+    /** Returns the unverified response to {@code request} if it needs no disk access, and otherwise null. */
+    @Nullable
+    ByteBuf findCachedPackets(ReadRequest request) {
+        return request.getAcceptsUnverified()
+                        && hasValidLength(request)
+                        && findReplica(request) instanceof SealedReplica sealed
+                        && !sealed.isCorrupt()
+                ? sealed.findCachedPackets(request.getOffset(), request.getLength())
+                : null;
+    }
+
     /** Starts a disk task for {@code request}, whose result arrives on {@code loop}. */
     CompletableFuture<ByteBuf> startRead(EventLoop loop, ReadRequest request) throws LeaseFsException {
-        if (request.getLength() <= 0 || request.getLength() > Protocols.MAX_READ_BYTES) {
+        if (!hasValidLength(request)) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT,
                     "read length %d is not between 1 and %d",
                     request.getLength(),
                     Protocols.MAX_READ_BYTES);
         }
-        StoredReplica replica = table.findReplica(new ChunkId(request.getFileId(), request.getChunkIndex()));
-        if (replica == null || !matchesRequest(replica, request)) {
+        StoredReplica replica = findReplica(request);
+        if (replica == null) {
             throw createUnavailable(request);
         }
         return DiskTasks.submitTask(
@@ -76,6 +88,15 @@ public final class ReadService {
             serverLoop.execute(() -> replicaManager.reportDamage(replica, e));
             throw e;
         }
+    }
+
+    private @Nullable StoredReplica findReplica(ReadRequest request) {
+        StoredReplica replica = table.findReplica(new ChunkId(request.getFileId(), request.getChunkIndex()));
+        return replica != null && matchesRequest(replica, request) ? replica : null;
+    }
+
+    private static boolean hasValidLength(ReadRequest request) {
+        return request.getLength() > 0 && request.getLength() <= Protocols.MAX_READ_BYTES;
     }
 
     private static boolean matchesRequest(StoredReplica replica, ReadRequest request) {

@@ -113,6 +113,11 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             return;
         }
         chargedCount++;
+        ByteBuf cachedPackets = service.findCachedPackets(request);
+        if (cachedPackets != null) {
+            sendCachedPackets(response.setIsUnverified(true).build(), cachedPackets, chargedBytes);
+            return;
+        }
         try {
             DiskTasks.handleResult(
                     loop,
@@ -130,6 +135,19 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         } catch (LeaseFsException e) {
             releaseCharge(chargedBytes);
             sendFailure(response, e);
+        }
+    }
+
+    /**
+     * Cached packets occupy no buffer, and the transport uses {@code sendfile} only if they are not wrapped. Small
+     * responses stay charged, because very many of them fit in the send queue.
+     */
+    private void sendCachedPackets(ReadResponse response, ByteBuf packets, long chargedBytes) {
+        if (packets.readableBytes() < Protocols.MIN_SENDFILE_BYTES) {
+            connection.send(response, new ChargedBuffer(packets, chargedBytes));
+        } else {
+            releaseCharge(chargedBytes);
+            connection.send(response, packets);
         }
     }
 

@@ -1,10 +1,20 @@
 package io.leasefs.chunkserver.store;
 
+import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable replica that serves only its sealed extent. */
 public non-sealed interface SealedReplica extends StoredReplica {
     boolean isCorrupt();
+
+    /**
+     * Returns the stored packets around a range if they and the index are in memory, and otherwise null. They are
+     * unverified, and fit in one message. Never blocks, and any thread may call it. The caller only sends or releases
+     * the buffer.
+     */
+    @Nullable
+    ByteBuf findCachedPackets(long offset, int length);
 
     /** Marks the replica corrupt at once, and durably by completion. It continues to serve its intact packets. */
     CompletableFuture<Void> markCorrupt();

@@ -185,6 +185,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setPipelineId(extent.pipelineId())
                     .setVersion(extent.version())
                     .setOffset(offset)
+                    .setAcceptsUnverified(true)
                     .setLength((int) (limitOffset - offset));
             group.getLoop().getReadPool().readPackets(server.getAddress(), request, new ReadListener() {
                 @Override

@@ -74,7 +74,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
         try {
             packets = VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());
         } catch (LeaseFsException error) {
-            read.listener.onFailure(error.getFailure());
+            if (response.getIsUnverified() && read.request.getAcceptsUnverified()) {
+                sendRead(read.request.toBuilder().setAcceptsUnverified(false), read.listener);
+            } else {
+                read.listener.onFailure(error.getFailure());
+            }
             return;
         }
         read.listener.onPackets(packets);

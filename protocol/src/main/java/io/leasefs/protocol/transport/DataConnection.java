@@ -8,6 +8,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -91,11 +92,26 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         headers.writerIndex(headers.writerIndex() + messageLength);
         if (payload.isReadable()) {
             writePendingHeaders();
-            // The channel advances the reader index, and the caller may hold another reference to the payload.
-            channel.write(payload.slice(), channel.voidPromise());
-        } else {
-            payload.release();
+            writePayload(payload);
         }
+        payload.release();
+    }
+
+    private void writePayload(ByteBuf payload) {
+        if (payload.readableBytes() >= Protocols.MIN_SENDFILE_BYTES) {
+            if (payload instanceof MappedRange range) {
+                channel.write(range.createRegion(), channel.voidPromise());
+                return;
+            }
+            if (payload instanceof CompositeByteBuf parts
+                    && parts.readableBytes() == parts.capacity()
+                    && parts.internalComponent(0) instanceof MappedRange) {
+                parts.forEach(this::writePayload);
+                return;
+            }
+        }
+        // The channel advances the reader index, and the caller may hold another reference to the payload.
+        channel.write(payload.retainedSlice(), channel.voidPromise());
     }
 
     @Override

@@ -6,11 +6,14 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FileRegion;
+import io.netty.channel.MessageSizeEstimator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,6 +38,10 @@ final class DataPlane implements AutoCloseable {
 
     /** For the incomplete frames of accepted connections. The JVM's limit of direct memory is that of its heap. */
     static final long FRAME_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** Netty's default counts a file region as nothing, which would leave the send queue unbounded. */
+    private static final MessageSizeEstimator SIZE_ESTIMATOR = () -> message ->
+            message instanceof FileRegion region ? (int) region.count() : ((ByteBuf) message).readableBytes();
 
     private final SharedByteBudget frameBudget = new SharedByteBudget(FRAME_BUDGET_BYTES);
     private final String clusterId;
@@ -71,6 +78,7 @@ final class DataPlane implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         initializeChannel(channel);
+                        Sockets.tuneForPeer(channel, channel.remoteAddress());
                         channel.pipeline()
                                 .addLast(new DataHandshakeHandler(
                                         channel, clusterId, acceptors, frameBudget, handshakeTimeoutMillis));
@@ -138,7 +146,10 @@ final class DataPlane implements AutoCloseable {
      */
     private void initializeChannel(SocketChannel channel) {
         Sockets.setOptions(channel.config()::setOption);
-        channel.config().setWriteBufferWaterMark(WATERMARKS).setRecvByteBufAllocator(new ReceiveBuffer());
+        channel.config()
+                .setWriteBufferWaterMark(WATERMARKS)
+                .setMessageSizeEstimator(SIZE_ESTIMATOR)
+                .setRecvByteBufAllocator(new ReceiveBuffer());
         channels.add(channel);
         channel.closeFuture().addListener(closure -> channels.remove(channel));
     }
@@ -154,6 +165,7 @@ final class DataPlane implements AutoCloseable {
 
     private static void connectChannel(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {
         if (!connection.isClosed()) {
+            Sockets.tuneForPeer(channel, address);
             channel.connect(address).addListener(attempt -> {
                 if (!attempt.isSuccess()) {
                     connection.failConnection(attempt.cause());

@@ -3,6 +3,8 @@ package io.leasefs.protocol.transport;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -16,9 +18,12 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** The socket implementation (epoll where available, else NIO), options and address syntax of both planes. */
 final class Sockets {
@@ -31,6 +36,8 @@ final class Sockets {
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
     private static final int KEEPALIVE_PROBE_COUNT = 3;
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
 
     /** The option setter of a Netty or gRPC builder. */
     interface OptionSetter {
@@ -65,6 +72,25 @@ final class Sockets {
             setter.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
             setter.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
             setter.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT);
+        }
+    }
+
+    /**
+     * Turns pacing off for a peer on the same host, by selecting the congestion control that Linux permits to every
+     * process. Loopback has no link to protect, and where BBR is the default its timers halve the throughput. Other
+     * connections keep the operator's choice.
+     */
+    static void tuneForPeer(Channel channel, InetSocketAddress peerAddress) {
+        if (channel instanceof EpollSocketChannel && peerAddress.getAddress().isLoopbackAddress()) {
+            byte[] name = "reno".getBytes(StandardCharsets.US_ASCII);
+            try {
+                channel.config()
+                        .setOption(
+                                new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length),
+                                ByteBuffer.wrap(name));
+            } catch (ChannelException error) {
+                // The socket is closed, or the system forbids the choice and keeps its default.
+            }
         }
     }
 

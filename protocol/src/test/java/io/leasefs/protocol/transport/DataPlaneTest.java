@@ -25,6 +25,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,9 +35,12 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Payloads, framing and the handshake. Every test also checks that no pooled buffer leaks. */
 final class DataPlaneTest {
@@ -55,6 +61,42 @@ final class DataPlaneTest {
         // A thread's cached buffers return to the pool when the thread ends.
         fixture.close();
         waitUntil(() -> countPooledBuffers() <= initialBufferCount);
+    }
+
+    @Test
+    void sendsMappedRangesInOrderAndCountsThemAgainstTheSendQueue(@TempDir Path directory) throws Exception {
+        byte[] content = generateBytes(Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+        Path path = Files.write(directory.resolve("file"), content);
+        var openCount = new AtomicInteger();
+        Endpoint client = fixture.connectClient();
+        try (FileChannel file = FileChannel.open(path)) {
+            ByteBuffer mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, content.length);
+            BiFunction<Integer, Integer, ByteBuf> rangeFactory = (start, end) -> {
+                openCount.incrementAndGet();
+                return new MappedRange(mapping.slice(start, end - start), file, start, openCount::decrementAndGet);
+            };
+            client.runOnLoop(() -> {
+                client.connection.send(BytesValue.getDefaultInstance(), rangeFactory.apply(0, content.length));
+                assertThat(client.connection.isWritable()).isFalse();
+                client.connection.send(BytesValue.getDefaultInstance(), rangeFactory.apply(7, 100));
+                client.connection.send(
+                        BytesValue.getDefaultInstance(),
+                        Unpooled.compositeBuffer()
+                                .addComponents(
+                                        true,
+                                        rangeFactory.apply(5, 300_000),
+                                        rangeFactory.apply(300_000, 300_010),
+                                        rangeFactory.apply(300_010, 900_000)));
+            });
+
+            BlockingQueue<LoopbackFixture.Received> messages = takeElement(fixture.acceptedEndpoints).messages;
+            for (byte[] expected :
+                    List.of(content, Arrays.copyOfRange(content, 7, 100), Arrays.copyOfRange(content, 5, 900_000))) {
+                assertThat(Arrays.mismatch(takeElement(messages).payload(), expected))
+                        .isNegative();
+            }
+            waitUntil(() -> openCount.get() == 0);
+        }
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.verification.simulation.SimulatedDirectory.Subdirectory;
 import io.leasefs.verification.simulation.SimulatedDisk.Operation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -19,6 +21,7 @@ final class MountedDisk implements Disk {
 
     private final SimulatedDisk disk;
     private final @Nullable SimulatedProcess process;
+    private int cacheLookupCount;
 
     MountedDisk(SimulatedDisk disk, @Nullable SimulatedProcess process) {
         this.disk = disk;
@@ -47,6 +50,21 @@ final class MountedDisk implements Disk {
     public DiskFile openFile(String path) throws IOException {
         checkUsable();
         return new Handle(path, resolveFile(path));
+    }
+
+    /** Every fourth lookup misses, so that reads mix both paths and fail over from one to the other within a range. */
+    @Override
+    public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
+        if (++cacheLookupCount % 4 == 0) {
+            return null;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(lengthBytes);
+        try (DiskFile file = openFile(path)) {
+            file.readBytes(bytes, position);
+            return bytes.hasRemaining() ? null : Unpooled.wrappedBuffer(bytes.flip());
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReadResponse;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.verification.simulation.ClusterOptions;
@@ -198,6 +199,33 @@ class DiskFailureTest extends ScenarioFixture {
         recording.closeFile();
         assertThat(recording.getFile().extents().getCount()).isOne();
         waitForElement(damageReports);
+    }
+
+    @Test
+    void readsAroundDamageInCachedPacketsAndRepairsIt() throws IOException {
+        byte[] expectedBytes = writeFile(PATH, 1000).getWrittenBytes();
+        byte[] pattern = Arrays.copyOfRange(expectedBytes, 500, 500 + PATTERN_BYTES);
+        List<SimulatedChunkServer> damagedServers = listLocations(0).subList(0, 2);
+        for (int readIndex = 0; readIndex < 20; readIndex++) {
+            assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+        }
+        List<Envelope> unverifiedResponses = recordSends(
+                envelope -> envelope.message() instanceof ReadResponse response && response.getIsUnverified());
+        List<Envelope> repeatedRequests = recordSends(
+                envelope -> envelope.message() instanceof ReadRequest request && !request.getAcceptsUnverified());
+
+        damagedServers.forEach(server -> damageBytes(server, pattern));
+        for (int readIndex = 0; readIndex < 20; readIndex++) {
+            assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+        }
+
+        assertThat(unverifiedResponses).isNotEmpty();
+        assertThat(repeatedRequests).isNotEmpty();
+        runForSeconds(5);
+        waitForReplication(PATH);
+        assertThat(listLocations(0))
+                .hasSize(3)
+                .allMatch(server -> findStoredBytes(server, pattern).isPresent());
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A file of packets and their index. A server holds one of these per sealed replica, so it has few fields. */
 final class SealedReplicaFile implements SealedReplica {
@@ -67,6 +68,15 @@ final class SealedReplicaFile implements SealedReplica {
             PacketIndex index = store.indexCache.getIfPresent(serialNumber);
             return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
         }
+    }
+
+    @Override
+    public @Nullable ByteBuf findCachedPackets(long offset, int length) {
+        PacketIndex index = store.indexCache.getIfPresent(serialNumber);
+        PacketIndex.StoredRange range = index == null ? null : index.findRange(offset, length);
+        return range == null
+                ? null
+                : store.disk.findCachedBytes(formatPath(Kind.SEALED), range.position(), range.lengthBytes());
     }
 
     @Override

@@ -12,14 +12,20 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads replicas and sealed indexes. Any thread may call it, and methods block. */
 final class LogReader {
     private static final int INDEX_CACHE_BYTES = 32 << 20;
+
+    /** Each part costs the event loop a system call, and one socket write takes at most 1024. */
+    private static final int MAX_CACHED_PART_COUNT = 256;
 
     /** The decoded index of a sealed replica. */
     record LoadedIndex(ExtentMap extents, PacketIndex packets) {}
@@ -64,6 +70,44 @@ final class LogReader {
                 }
             }
         }
+    }
+
+    /** Implements {@link io.leasefs.chunkserver.store.SealedReplica#findCachedPackets}. Unlike the others, never blocks. */
+    @Nullable
+    ByteBuf findCachedPackets(long serialNumber, long offset, int length) {
+        LoadedIndex index = catalog.findEntry(serialNumber) instanceof Sealed sealed
+                ? indexesByAddress.getIfPresent(sealed.seal().getIndexAddress())
+                : null;
+        if (index == null) {
+            return null;
+        }
+        PacketIndex.StoredRange range = index.packets().findRange(offset, length);
+        return range == null
+                ? null
+                : findCachedBytes(index.extents(), range.position(), range.position() + range.lengthBytes());
+    }
+
+    private @Nullable ByteBuf findCachedBytes(ExtentMap extents, long startPosition, long endPosition) {
+        int firstIndex = extents.findExtent(startPosition);
+        int partCount = extents.findExtent(endPosition - 1) - firstIndex + 1;
+        if (partCount > MAX_CACHED_PART_COUNT) {
+            return null;
+        }
+        CompositeByteBuf parts = allocator.compositeBuffer(partCount);
+        for (int index = firstIndex; index < firstIndex + partCount; index++) {
+            long position = startPosition + parts.readableBytes();
+            long skippedBytes = position - extents.getPosition(index);
+            long address = extents.getAddress(index) + skippedBytes;
+            ByteBuf part = disk.findCachedBytes(
+                    Addresses.getSegmentPath(Addresses.getSegment(address)), Addresses.getPosition(address), (int)
+                            Math.min(endPosition - position, extents.getLength(index) - skippedBytes));
+            if (part == null) {
+                parts.release();
+                return null;
+            }
+            parts.addComponent(true, part);
+        }
+        return parts;
     }
 
     PacketReader openPackets(CatalogEntry entry, ChunkId chunkId) throws IOException {

@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A handle on a sealed catalog entry, which compaction may replace. */
 final class SealedLogReplica implements SealedReplica {
@@ -64,6 +65,11 @@ final class SealedLogReplica implements SealedReplica {
                         reader.getIndex(((Sealed) entry).seal()).packets(), offset, length);
             }
         });
+    }
+
+    @Override
+    public @Nullable ByteBuf findCachedPackets(long offset, int length) {
+        return store.getLog().reader().findCachedPackets(serialNumber, offset, length);
     }
 
     @Override

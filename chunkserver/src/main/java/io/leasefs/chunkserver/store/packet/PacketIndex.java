@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.store.packet;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, sparse map from file offsets to positions in the stored packets of a replica. It has an entry for the first packet, and
@@ -18,13 +20,29 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
 
     static final PacketIndex EMPTY = new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0]);
 
+    /** A range of the stored packets, which begins at a packet boundary. */
+    public record StoredRange(long position, int lengthBytes) {}
+
+    /**
+     * Returns the range that holds the {@code length} bytes at {@code offset}, cut to the extent and to one message, or
+     * null if {@code offset} is outside the extent.
+     */
+    public @Nullable StoredRange findRange(long offset, int length) {
+        if (offset < extent.getStartOffset() || offset >= extent.getEndOffset()) {
+            return null;
+        }
+        long position = findStartPosition(offset);
+        long endPosition = findEndPosition(Math.min(offset + length, extent.getEndOffset()));
+        return new StoredRange(position, (int) Math.min(endPosition - position, Protocols.MAX_MESSAGE_PAYLOAD_BYTES));
+    }
+
     /** Returns a packet boundary at or before the packet that contains {@code offset}, which is within the extent. */
-    long findStartPosition(long offset) {
+    private long findStartPosition(long offset) {
         return positions[countEntriesUpTo(offset) - 1];
     }
 
     /** Returns a packet boundary at or after the end of every packet that has bytes below {@code endOffset}. */
-    long findEndPosition(long endOffset) {
+    private long findEndPosition(long endOffset) {
         int entryIndex = countEntriesUpTo(endOffset - 1);
         return entryIndex < entryCount ? positions[entryIndex] : packetBytes;
     }

@@ -4,7 +4,6 @@ import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -41,7 +40,8 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
     public ByteBuf readPackets(PacketIndex packetIndex, long offset, int length) throws IOException {
         long extentStart = packetIndex.extent().getStartOffset();
         long extentEnd = packetIndex.extent().getEndOffset();
-        if (offset < extentStart || offset >= extentEnd) {
+        PacketIndex.StoredRange range = packetIndex.findRange(offset, length);
+        if (range == null) {
             throw LeaseFsException.create(
                     ErrorCode.REPLICA_UNAVAILABLE,
                     "replica of chunk %s holds [%d, %d), which excludes offset %d",
@@ -51,9 +51,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
                     offset);
         }
         long endOffset = Math.min(offset + length, extentEnd);
-        long startPosition = packetIndex.findStartPosition(offset);
-        long rangeBytes = packetIndex.findEndPosition(endOffset) - startPosition;
-        ByteBuf buffer = readBuffer(startPosition, (int) Math.min(rangeBytes, Protocols.MAX_MESSAGE_PAYLOAD_BYTES));
+        ByteBuf buffer = readBuffer(range.position(), range.lengthBytes());
 
         int startIndex = findPacket(buffer, offset);
         if (startIndex < 0) {
