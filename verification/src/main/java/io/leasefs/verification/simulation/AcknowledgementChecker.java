@@ -3,7 +3,9 @@ package io.leasefs.verification.simulation;
 import static io.leasefs.verification.simulation.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
@@ -21,6 +23,7 @@ final class AcknowledgementChecker implements FileChecker {
     private final FileHistory files;
     private final Map<Envelope.StreamKey, CreateReplica> createsByStream = new HashMap<>();
     private final Map<LeaseKey, Map<SimulatedHost, Long>> flushPointsByLease = new HashMap<>();
+    private final Map<Long, Long> commitsByPipelineId = new HashMap<>();
 
     AcknowledgementChecker(FileHistory files) {
         this.files = files;
@@ -36,9 +39,26 @@ final class AcknowledgementChecker implements FileChecker {
                     .computeIfAbsent(new LeaseKey(create.getFileId(), create.getVersion()), _ -> new HashMap<>())
                     .merge(envelope.source(), flushPoint, Math::max);
             if (create.getMemberIndex() == 0) {
+                commitsByPipelineId.put(create.getPipelineId(), flushPoint);
                 files.recordCommit(create.getFileId(), create.getVersion(), flushPoint);
             }
         }
+    }
+
+    /** P4: after a seal, the log or the head of a chunk that is still open must still show the visible length. */
+    void checkSeal(FileInode file) {
+        long shownLength = file.flushPoint();
+        for (AddChunk chunk : file.getOpenChunks()) {
+            shownLength = Math.max(shownLength, commitsByPipelineId.getOrDefault(chunk.getPipelineId(), 0L));
+        }
+        long visibleLength = files.getFile(file.id()).getVisibleLength();
+        checkInvariant(
+                shownLength >= visibleLength,
+                VisiblePrefixChecker.NAME,
+                "a seal lowers the visible length of file %d from %d to %d",
+                file.id(),
+                visibleLength,
+                shownLength);
     }
 
     @Override

@@ -90,10 +90,8 @@ final class ControlPlaneFaultSequences {
                 && response.hasEditResult()
                 && injector.isActive()
                 && scheduler.drawChance(0.02)) {
-            scheduler.writeTrace("FAULT hold %s", envelope);
-            MessageRule rule = cluster.getNetwork().holdMessages(envelope::equals);
-            scheduler.schedule(MAX_HOLD_TIME.toNanos(), rule::removeRule);
-            injector.scheduleWhileActive(scheduler.drawLogUniform(1_000_000, 100_000_000), () -> {
+            cluster.getNetwork().dropMessages(envelope::equals);
+            injector.scheduleWhileActive(0, () -> {
                 for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
                     server.getLogMember().writeImageIfCurrent();
                     injector.injectFault(FaultKind.POWER_LOSS, server, drawRestartDelay());

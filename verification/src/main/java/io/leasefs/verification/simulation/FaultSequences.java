@@ -6,23 +6,36 @@ import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Series of faults, with random targets and timing, whose order independent draws would almost never produce. */
 final class FaultSequences {
     /** A create request that is held, so that its writer makes another attempt at the same chunk. */
-    private record HeldCreate(ChunkId chunkId, SimulatedChunkServer server, MessageRule rule) {}
+    private static final class HeldCreate {
+        final ChunkId chunkId;
+        final SimulatedChunkServer server;
+        Envelope.@Nullable StreamKey retryStream;
+        boolean hasRetryPackets;
+
+        @Nullable
+        SimulatedDisk retryDisk;
+
+        HeldCreate(ChunkId chunkId, SimulatedChunkServer server) {
+            this.chunkId = chunkId;
+            this.server = server;
+        }
+    }
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final FaultInjector injector;
     private boolean isLateCreateArmed;
     private @Nullable HeldCreate heldCreate;
-    private Envelope.@Nullable StreamKey retryStream;
-    private boolean hasRetryPackets;
 
     FaultSequences(SimulatedCluster cluster, FaultInjector injector) {
         this.cluster = cluster;
@@ -31,6 +44,8 @@ final class FaultSequences {
         cluster.getNetwork().observeSends(envelope -> {
             if (isLateCreateArmed && envelope.message() instanceof PipelineRequest request && request.hasCreate()) {
                 holdCreate(envelope, request.getCreate());
+            } else if (envelope.message() instanceof PipelineResponse response) {
+                removeDiskAfterFlush(envelope, response);
             }
         });
         cluster.getNetwork().observeDeliveries(this::observeDelivery);
@@ -78,12 +93,22 @@ final class FaultSequences {
         isLateCreateArmed = heldCreate == null && cluster.getOptions().diskCount() > 1;
     }
 
-    /** Breaks pipelines at their empty flush packets, which are rare and which a resend must not omit. */
+    /**
+     * Breaks pipelines at their empty flush packets, which are rare and which a resend must not omit, or at the
+     * acknowledgement that follows one.
+     */
     void dropEmptyFlushes() {
-        cluster.getNetwork()
-                .dropMessages(envelope -> envelope.payloadLength() == Packets.HEADER_BYTES
-                        && injector.isActive()
-                        && scheduler.drawChance(0.2));
+        var flushedStreams = new HashSet<Envelope.StreamKey>();
+        cluster.getNetwork().dropMessages(envelope -> {
+            boolean isTarget = envelope.payloadLength() == Packets.HEADER_BYTES;
+            if (isTarget && envelope.message() instanceof PipelineRequest request) {
+                flushedStreams.add(envelope.getStreamKey(request.getStreamId()));
+            } else if (envelope.message() instanceof PipelineResponse response && response.hasAcknowledged()) {
+                isTarget = flushedStreams.remove(envelope.getStreamKey(response.getStreamId()))
+                        && cluster.getNode(envelope.destination()) instanceof SimulatedClient;
+            }
+            return isTarget && injector.isActive() && scheduler.drawChance(envelope.payloadLength() > 0 ? 0.2 : 0.5);
+        });
     }
 
     private void holdCreate(Envelope envelope, CreateReplica create) {
@@ -92,18 +117,14 @@ final class FaultSequences {
             return;
         }
         isLateCreateArmed = false;
-        retryStream = null;
-        hasRetryPackets = false;
         scheduler.writeTrace("FAULT hold %s", envelope);
         MessageRule rule = cluster.getNetwork().holdMessages(envelope::equals);
-        heldCreate = new HeldCreate(
-                new ChunkId(create.getFileId(), create.getChunkIndex()),
-                (SimulatedChunkServer) cluster.getNode(envelope.destination()),
-                rule);
+        heldCreate = new HeldCreate(new ChunkId(create.getFileId(), create.getChunkIndex()), (SimulatedChunkServer)
+                cluster.getNode(envelope.destination()));
         scheduler.schedule(drawMillis(2_000, 3_000).toNanos(), () -> {
             rule.removeRule();
             // Most retries avoid the server, or wait behind the held request.
-            isLateCreateArmed |= heldCreate != null;
+            isLateCreateArmed = true;
             heldCreate = null;
         });
     }
@@ -119,9 +140,9 @@ final class FaultSequences {
         if (request.hasCreate()
                 && request.getCreate().getFileId() == create.chunkId.fileId()
                 && request.getCreate().getChunkIndex() == create.chunkId.chunkIndex()) {
-            retryStream = stream;
-        } else if (request.hasAppend() && stream.equals(retryStream)) {
-            hasRetryPackets = true;
+            create.retryStream = stream;
+        } else if (request.hasAppend() && stream.equals(create.retryStream)) {
+            create.hasRetryPackets = true;
         }
     }
 
@@ -129,14 +150,26 @@ final class FaultSequences {
     private void observeOperation(SimulatedChunkServer server, SimulatedDisk disk, SimulatedDisk.Operation operation) {
         HeldCreate create = heldCreate;
         if (create != null
-                && hasRetryPackets
+                && create.hasRetryPackets
+                && create.retryDisk == null
                 && create.server.equals(server)
                 && operation.type() == SimulatedDisk.Operation.Type.WRITE
                 && SimulatedChunkServer.isReplicaStorage(operation.path())) {
-            heldCreate = null;
-            injector.scheduleWhileActive(scheduler.drawLogUniform(20_000_000, 500_000_000), () -> {
+            create.retryDisk = disk;
+        }
+    }
+
+    private void removeDiskAfterFlush(Envelope envelope, PipelineResponse response) {
+        HeldCreate create = heldCreate;
+        SimulatedDisk disk = create == null ? null : create.retryDisk;
+        if (create != null
+                && disk != null
+                && response.getAcknowledged().getFlushPoint() > 0
+                && envelope.getStreamKey(response.getStreamId()).equals(create.retryStream)) {
+            create.retryStream = null;
+            injector.scheduleWhileActive(scheduler.drawLogUniform(20_000_000, 200_000_000), () -> {
                 crashWriter(create.chunkId.fileId());
-                injector.injectDiskRemoval(server, disk, drawMillis(5_000, 20_000));
+                injector.injectDiskRemoval(create.server, disk, drawMillis(5_000, 20_000));
             });
         }
     }

@@ -1,6 +1,7 @@
 package io.leasefs.verification.simulation;
 
 import io.leasefs.client.ClientConfig;
+import io.leasefs.metadata.namespace.FileInode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,13 @@ final class Workload {
         namespaceChecker = new NamespaceChecker(cluster.getNetwork(), model);
         interferenceProbability = scheduler.drawElement(List.of(0.0, 0.05, 0.2, 0.6));
         cluster.observeEdits(model::applyEdit);
+        cluster.observeEdits((edit, _) -> {
+            long fileId = edit.getClientEdit().getSealChunks().getLease().getFileId();
+            FileInode file = cluster.getCommittedState().getNamespace().findLiveFile(fileId);
+            if (file != null) {
+                acknowledgementChecker.checkSeal(file);
+            }
+        });
     }
 
     /** The first client writes and the second reads, so that every run has a reader that outlives a writer. */
