@@ -60,6 +60,7 @@ public final class RecordCommand extends ClientCommand {
         var recorder = new Recorder(stdin, stdout);
         Thread commandThread = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            System.err.println("leasefs: received a termination signal; closing " + path);
             recorder.closeInput();
             // That thread halts the JVM with the command's exit status.
             Uninterruptibles.joinUninterruptibly(commandThread);

@@ -94,6 +94,7 @@ class RecordCommandTest {
 
         recorder.sendSignal("TERM");
         assertThat(recorder.waitForExit().assertSuccess().getLines()).containsExactly("1234567");
+        assertThat(recorder.getErrorText()).contains("termination signal", "/terminated");
         assertThat(cluster.client().getStatus("/terminated").isOpen()).isFalse();
         assertThat(cluster.verifyFile("/terminated", CONTENT)).isEqualTo(1_234_567);
     }

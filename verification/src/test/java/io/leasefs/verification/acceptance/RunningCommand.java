@@ -1,6 +1,7 @@
 package io.leasefs.verification.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A process whose output is collected while it runs. */
 public final class RunningCommand {
@@ -35,6 +39,8 @@ public final class RunningCommand {
     }
 
     public void sendSignal(String signalName) throws IOException {
+        // The pid of a process that has exited may already belong to another one.
+        assertThat(process.isAlive()).as("is running: %s", getErrorText()).isTrue();
         ProcessSignals.sendSignal(process.pid(), signalName);
     }
 
@@ -43,6 +49,22 @@ public final class RunningCommand {
         try (var pipe = new FileInputStream("/proc/" + process.pid() + "/fd/0")) {
             return pipe.available();
         }
+    }
+
+    /** Returns the scheduler state or the exit code, and the output so far, for a failure message. */
+    String describeState() {
+        String state;
+        try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
+            state = lines.filter(line -> line.matches("(State|ShdPnd):.*")).collect(joining(", "));
+        } catch (IOException | UncheckedIOException error) {
+            state = error.toString();
+        }
+        return "pid %d, %s, stdout %s, stderr \"%s\""
+                .formatted(
+                        process.pid(),
+                        process.isAlive() ? state : "exit code " + process.exitValue(),
+                        getAcknowledgedLengths(),
+                        getErrorText());
     }
 
     public int getOutputSize() {

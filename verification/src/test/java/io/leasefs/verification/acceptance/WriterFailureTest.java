@@ -68,9 +68,13 @@ class WriterFailureTest {
                             .runCommand("recover-lease", path)
                             .assertSuccess()
                             .getLines())
+                    .as(() -> "recovered length; writer: " + staleWriter.describeState())
                     .containsExactly(Integer.toString(recoveredLength));
         } else {
             cluster.waitUntilClosed(path);
+            assertThat(cluster.client().getStatus(path).length())
+                    .as(() -> "recovered length; writer: " + staleWriter.describeState())
+                    .isEqualTo(recoveredLength);
         }
         RunningCommand successor = cluster.commands().startCommand("record", "--append", path);
         successor.writeInput(content.generateBytes(recoveredLength, 1000));
