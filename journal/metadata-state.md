@@ -23,7 +23,8 @@ Directory indexes (name to id) are mutable and are left out of the snapshot. An 
 so loading rebuilds them. That avoids copy-on-write for the one structure that can have a million entries.
 
 The page map began as a primitive hash map confined to the loop. It became a `ConcurrentHashMap`, because report
-workers look files up in parallel. It has 64 times fewer entries than the option rejected above.
+workers look files up in parallel. The workers never did, because the location table keeps each file's extents, so it is
+a primitive map again. It has 64 times fewer entries than the option rejected above.
 
 ## Extents
 

@@ -1,12 +1,10 @@
 package io.leasefs.metadata.namespace;
 
-import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +15,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Ids are issued in sequence, so the table keeps pages of 64 consecutive ids. A snapshot copies the page
  * references, and the first later write to a page copies that page. An empty page is dropped.
  *
- * <p>One thread writes. Any thread may look up and iterate: inodes have only final fields, so a racing read gets a
- * whole inode that is at least as new as the reader's last synchronization with the writer.
+ * <p>Confined to one thread, except for the snapshots.
  */
 final class InodeTable {
     private static final int PAGE_SHIFT = 6;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-    private final ConcurrentHashMap<Long, Page> pages = new ConcurrentHashMap<>();
+    private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
     private long snapshotCount;
 
     @Nullable
@@ -50,12 +47,9 @@ final class InodeTable {
         }
     }
 
-    /** Iterates over the live table. An inode that is present throughout is returned once. */
+    /** Iterates over the live table, which must not change meanwhile. */
     Iterator<Inode> iterateInodes() {
-        return Iterators.concat(Iterators.transform(pages.keySet().iterator(), number -> {
-            Page page = pages.get(number);
-            return (page == null ? List.<Inode>of() : page.streamInodes().toList()).iterator();
-        }));
+        return pages.values().stream().flatMap(Page::streamInodes).iterator();
     }
 
     /** Returns a source of the present inodes in id order, which any thread may use while the table changes. */

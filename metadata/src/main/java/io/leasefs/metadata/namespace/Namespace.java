@@ -40,15 +40,12 @@ public final class Namespace {
         this.listener = listener;
     }
 
-    /** Returns the file with this id, which may be in a tree that awaits reclaiming, or null. Thread-safe. */
+    /** Returns the file with this id, which may be in a tree that awaits reclaiming, or null. */
     public @Nullable FileInode findFile(long fileId) {
         return inodes.findInode(fileId) instanceof FileInode file ? file : null;
     }
 
-    /**
-     * Starts a scan that any thread may continue while edits go on. A file that exists throughout is returned once,
-     * in a state that may be outdated by then.
-     */
+    /** Iterates over all files. No edit may be applied meanwhile. */
     public Iterator<FileInode> iterateFiles() {
         return Iterators.filter(inodes.iterateInodes(), FileInode.class);
     }

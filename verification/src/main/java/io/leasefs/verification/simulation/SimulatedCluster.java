@@ -19,6 +19,7 @@ import io.leasefs.protocol.wire.ReportMessage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,7 @@ public final class SimulatedCluster {
     public List<FileInode> listFiles() {
         return Streams.stream(getCommittedState().getNamespace().iterateFiles())
                 .filter(file -> getCommittedState().getNamespace().findLiveFile(file.id()) != null)
+                .sorted(Comparator.comparingLong(FileInode::id))
                 .toList();
     }
 
