@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * directory itself. After a power loss, a file's content is guaranteed only up to its last {@link DiskFile#sync},
  * and a creation, rename or deletion only if {@link #syncDirectory} of the parent followed it. An operation that
  * fails for lack of space throws {@link DiskFullException}, and one on a missing path {@link NoSuchFileException}.
+ * Opening a file without a free descriptor throws {@link ResourceLimitException}.
  */
 public interface Disk {
     /** The unit in which a device writes, and may tear a write. */

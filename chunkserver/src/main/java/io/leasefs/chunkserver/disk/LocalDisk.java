@@ -39,7 +39,7 @@ public final class LocalDisk implements Disk {
         try {
             return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE, CREATE, TRUNCATE_EXISTING));
         } catch (IOException e) {
-            throw translateException(e);
+            throw translateOpenException(e);
         } finally {
             mappedFiles.removeMapping(path);
         }
@@ -64,7 +64,11 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile openFile(String path) throws IOException {
-        return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE));
+        try {
+            return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ, WRITE));
+        } catch (IOException e) {
+            throw translateOpenException(e);
+        }
     }
 
     @Override
@@ -139,6 +143,14 @@ public final class LocalDisk implements Disk {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this JDK has no ExtendedOpenOption.DIRECT", e);
         }
+    }
+
+    /** Recognizes EMFILE, ENFILE and ENOMEM by their text. bin/leasefs sets a locale that does not translate it. */
+    private static IOException translateOpenException(IOException exception) {
+        String message = String.valueOf(exception.getMessage());
+        return message.contains("Too many open files") || message.contains("Cannot allocate memory")
+                ? new ResourceLimitException(message)
+                : translateException(exception);
     }
 
     private record LocalFile(FileChannel channel) implements DiskFile {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.ResourceLimitException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -253,8 +254,13 @@ public final class ReplicaManager {
         UnsealedReplica stored = replica.getStored();
         replica.isVerified = true;
         return stored.verifyPackets().exceptionally(error -> {
-            recordError(stored, DiskTasks.unwrapIoException(error));
-            table.removeReplica(stored.getChunkId());
+            IOException cause = DiskTasks.unwrapIoException(error);
+            recordError(stored, cause);
+            if (cause instanceof ResourceLimitException) {
+                replica.isVerified = false;
+            } else {
+                table.removeReplica(stored.getChunkId());
+            }
             return null;
         });
     }

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store;
 
+import io.leasefs.chunkserver.disk.ResourceLimitException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -7,5 +8,10 @@ import org.jspecify.annotations.Nullable;
 public final class DamagedReplicaException extends IOException {
     public DamagedReplicaException(String message, @Nullable Throwable cause) {
         super(message, cause);
+    }
+
+    /** Classifies a failure to open or read stored bytes. It is damage unless a resource limit caused it. */
+    public static IOException classifyReadError(String message, Exception error) {
+        return error instanceof ResourceLimitException limitError ? limitError : new DamagedReplicaException(message, error);
     }
 }

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.ResourceLimitException;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -184,7 +185,10 @@ public final class Volume {
     private void failCheck(IOException error) {
         isChecking = false;
         needsWriteCheck = true;
-        if (!isFailed && (++failedCheckCount >= MAX_FAILED_CHECK_COUNT || error instanceof NoSuchFileException)) {
+        if (isFailed || error instanceof ResourceLimitException) {
+            return;
+        }
+        if (++failedCheckCount >= MAX_FAILED_CHECK_COUNT || error instanceof NoSuchFileException) {
             markFailed(error);
         }
     }

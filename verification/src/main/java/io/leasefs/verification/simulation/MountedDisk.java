@@ -49,6 +49,7 @@ final class MountedDisk implements Disk {
     @Override
     public DiskFile openFile(String path) throws IOException {
         checkUsable();
+        disk.checkOpenFault(path);
         return new Handle(path, resolveFile(path));
     }
 

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A device with a file system and a page cache, and the faults that it can suffer. It outlives the processes that
@@ -50,6 +52,7 @@ public final class SimulatedDisk {
     private int failingSyncCount;
     private boolean isFull;
     private boolean isFailed;
+    private Function<String, @Nullable IOException> openFault = _ -> null;
     private Consumer<Operation> operationObserver = _ -> {};
 
     public SimulatedDisk(Scheduler scheduler, String name) {
@@ -117,6 +120,11 @@ public final class SimulatedDisk {
     public void setFailed(boolean isFailed) {
         scheduler.writeTrace("FAULT disk %s: isFailed = %s", name, isFailed);
         this.isFailed = isFailed;
+    }
+
+    /** Makes opening a file throw what {@code fault} returns for its path, unless that is null. */
+    public void setOpenFault(Function<String, @Nullable IOException> fault) {
+        openFault = fault;
     }
 
     /** Ends a stall, a full state and pending sync failures. */
@@ -193,6 +201,13 @@ public final class SimulatedDisk {
 
     boolean isFailed() {
         return isFailed;
+    }
+
+    void checkOpenFault(String path) throws IOException {
+        IOException error = openFault.apply(path);
+        if (error != null) {
+            throw error;
+        }
     }
 
     void notifyOperation(Operation.Type type, String path) {

@@ -64,8 +64,14 @@ final class ChunkServerFixture {
     private final PipelinePool pipelinePool = new PipelinePool(client.createLoop(), client);
     private final ReadPool readPool = new ReadPool(client.createLoop(), client, Duration.ofSeconds(5));
     private final ChunkServerSettings settings;
+    private final StoreType storeType;
 
     ChunkServerFixture(ChunkServerSettings settings) {
+        this(settings, StoreType.FILE);
+    }
+
+    ChunkServerFixture(ChunkServerSettings settings, StoreType storeType) {
+        this.storeType = storeType;
         this.settings = settings;
         head = new Server("head");
         middle = new Server("middle");
@@ -172,7 +178,7 @@ final class ChunkServerFixture {
                 ChunkServer.formatStorage(
                         "cluster",
                         disks.stream().map(SimulatedDisk::mountDisk).toList(),
-                        StoreType.FILE,
+                        storeType,
                         scheduler.getRandom());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -196,7 +202,7 @@ final class ChunkServerFixture {
                     "rack",
                     List.of(metadataHost.getAddress()),
                     List.of(),
-                    StoreType.FILE);
+                    storeType);
             CompletableFuture<Void> started = new ChunkServer(
                             loop,
                             List.of(process.createLoop()),

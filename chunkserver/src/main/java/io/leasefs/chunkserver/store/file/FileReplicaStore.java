@@ -17,7 +17,6 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,12 +103,11 @@ public final class FileReplicaStore implements ReplicaStore {
         return createFile(Kind.TEMPORARY, header, attachedDisk.backgroundExecutor());
     }
 
-    /** A missing file is damage. Other failures to open, such as too many open files, say nothing about the replica. */
     PacketReader openReader(String path, ChunkId chunkId) throws IOException {
         try {
             return new PacketReader(allocator, disk.openFile(path), chunkId);
-        } catch (NoSuchFileException e) {
-            throw new DamagedReplicaException("replica file " + path + " is missing", e);
+        } catch (IOException e) {
+            throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
         }
     }
 

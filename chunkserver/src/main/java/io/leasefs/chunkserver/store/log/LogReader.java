@@ -148,7 +148,7 @@ final class LogReader {
                             chunkId,
                             seal.getVersion()));
         } catch (IOException | IllegalArgumentException error) {
-            throw new DamagedReplicaException("replica of chunk " + chunkId + ": " + error, error);
+            throw DamagedReplicaException.classifyReadError("replica of chunk " + chunkId + ": " + error, error);
         }
     }
 }

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.ResourceLimitException;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -218,7 +219,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                 error.toString());
     }
 
-    /** Runs {@code modification} after the appends. Its failure fails the replica, unless the disk was only full. */
+    /** Runs {@code modification} after the appends. Its failure fails the replica, unless only a resource was lacking. */
     private <T extends @Nullable Object> CompletableFuture<T> modifyReplica(
             Supplier<CompletableFuture<T>> modification) {
         return stopAppends()
@@ -234,7 +235,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     private void recordFailure(IOException error) {
-        if (!(error instanceof DiskFullException)) {
+        if (!(error instanceof DiskFullException || error instanceof ResourceLimitException)) {
             isFailed = true;
         }
     }

@@ -101,7 +101,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
     }
 
-    private ByteBuf readBuffer(long position, int lengthBytes) throws DamagedReplicaException {
+    private ByteBuf readBuffer(long position, int lengthBytes) throws IOException {
         ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
         try {
             ByteBuffer target = buffer.nioBuffer(0, lengthBytes);
@@ -109,7 +109,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
             return buffer.writerIndex(lengthBytes - target.remaining());
         } catch (IOException e) {
             buffer.release();
-            throw new DamagedReplicaException(
+            throw DamagedReplicaException.classifyReadError(
                     "replica of chunk %s is unreadable at position %d: %s".formatted(chunkId, position, e), e);
         }
     }
