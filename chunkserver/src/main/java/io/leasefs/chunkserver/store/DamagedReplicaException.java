@@ -12,6 +12,8 @@ public final class DamagedReplicaException extends IOException {
 
     /** Classifies a failure to open or read stored bytes. It is damage unless a resource limit caused it. */
     public static IOException classifyReadError(String message, Exception error) {
-        return error instanceof ResourceLimitException limitError ? limitError : new DamagedReplicaException(message, error);
+        return error instanceof ResourceLimitException limitError
+                ? limitError
+                : new DamagedReplicaException(message, error);
     }
 }

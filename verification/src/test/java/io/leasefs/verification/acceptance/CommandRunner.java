@@ -1,6 +1,7 @@
 package io.leasefs.verification.acceptance;
 
 import io.leasefs.cli.cluster.Launcher;
+import io.leasefs.cli.cluster.ProcessSignals;
 import io.leasefs.cli.node.NodeCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,10 +59,10 @@ public final class CommandRunner implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        // onExit waits by pid, and the pid of a command that ended long ago may belong to another process by now.
-        processes.stream()
-                .filter(Process::isAlive)
-                .forEach(process -> process.destroyForcibly().onExit().join());
+    public void close() throws IOException {
+        processes.forEach(Process::destroyForcibly);
+        for (Process process : processes) {
+            ProcessSignals.waitForExit(process);
+        }
     }
 }
