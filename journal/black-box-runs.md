@@ -25,3 +25,18 @@ Faults B: `pause-leader`, the four chunk server faults, `block-random-links`, `i
 vote gates stayed closed, and their status named the missing server. That is the documented cost of the gate with three
 servers, and no violation. The fault now first waits until every server has caught up, and fails if one does not. No
 limit, workload or check changed.
+
+### Independent check of that change
+
+Verdict: the wait is right, and weakens no check. The promises allow three servers to have no leader while one is down
+and another restarts, and the harness itself was keeping the missing server down. The wait has a timeout, so a server
+that never catches up still fails the run. It removes one overlap from this harness, damage while other gates are still
+closed, which `VoteGateTest` and `DiskFaultTest` cover at the log's level.
+
+The fault as a whole was not strict enough, for a reason older than that change. With the gate mutated to start open
+(`--seed 1 --duration 25s --max-fault-duration 4s`, load average near 55), `wipe-metadata-server` failed as it should,
+but `roll-back-metadata-server` **passed** two injections. It relied on two sleeps of 1 to 3 s being long enough for an
+acknowledged edit, and then for two cold JVMs to elect a leader. The fault now also waits until each server of the
+forgetful majority reports a closed gate, and fails if one knows a leader. The same mutant then failed at the first
+injection. The real servers passed with three and with five members, on a wipe, a roll-back and a kill each (1,449 and
+2,619 operations). Nothing was removed or relaxed.

@@ -119,8 +119,11 @@ final class FaultInjection {
         log.accept("killing the others, and replacing the data directory of " + damaged);
         LocalCluster.killNodes(servers);
         replaceDataDirectory(damaged);
-        cluster.startNodes(servers.subList(0, servers.size() / 2 + 1));
+        List<LocalNode> forgetfulMajority = servers.subList(0, servers.size() / 2 + 1);
+        cluster.startNodes(forgetfulMajority);
         Thread.sleep(duration.dividedBy(2).plusSeconds(1));
+        // On a slow machine the sleep is too short for the election that would lose the edits.
+        proxiedCluster.waitForClosedVoteGates(forgetfulMajority);
         cluster.startNodes(servers);
         proxiedCluster.waitForCatchUp();
     }

@@ -1,5 +1,6 @@
 package io.leasefs.verification.blackbox.fault;
 
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
@@ -82,6 +83,26 @@ public final class ProxiedCluster implements AutoCloseable {
                 deadline.waitForNextPoll(node + " has not applied log index " + targetIndex);
             }
         }
+    }
+
+    /** Waits until each of {@code servers} reports a closed vote gate, and fails if one of them knows a leader. */
+    void waitForClosedVoteGates(List<LocalNode> servers) throws IOException {
+        Deadline deadline = new Deadline(CATCH_UP_TIMEOUT);
+        for (LocalNode node : servers) {
+            while (!hasClosedVoteGate(node)) {
+                deadline.waitForNextPoll(node + " reports no closed vote gate");
+            }
+        }
+    }
+
+    private boolean hasClosedVoteGate(LocalNode node) throws IOException {
+        MetadataServerStatus status =
+                findStatus(node).orElse(ClusterStatus.getDefaultInstance()).getServer();
+        if (!status.getLeaderAddress().isEmpty()) {
+            throw new IOException("%s was elected by servers that may have lost acknowledged edits"
+                    .formatted(status.getLeaderAddress()));
+        }
+        return status.getAlertsList().stream().anyMatch(alert -> alert.getKind().equals("vote_gate_closed"));
     }
 
     private Optional<ClusterStatus> findStatus(LocalNode node) {
