@@ -1,12 +1,12 @@
 package io.leasefs.verification.blackbox.fault;
 
-import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.cluster.PortRange;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
