@@ -16,15 +16,23 @@ import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates a writer's chunks one at a time: the leader picks a pipeline, its members create durable empty replicas,
- * and only then is the chunk logged. Confined to the writer's loop.
+ * Creates a writer's chunks: the leader picks a pipeline, its members create durable empty replicas, and only then is
+ * the chunk logged. Several attempts with consecutive indexes overlap, because each step waits for a sync. Confined to
+ * the writer's loop.
+ *
+ * <p>Invariant: an attempt whose edit is in flight is never discarded. Its index may be used again only once that edit
+ * is known to have failed.
  */
-final class ChunkCreator implements WriterChunk.Listener {
+final class ChunkCreator {
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
     interface Listener {
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
         void onChunkLogged(WriterChunk chunk);
@@ -40,16 +48,19 @@ final class ChunkCreator implements WriterChunk.Listener {
     private final Listener listener;
     private final EventLoop loop;
     private final Backoff backoff;
+
+    /** In index order, from {@code nextChunkIndex}. */
+    private final List<Attempt> attempts = new ArrayList<>(0);
+
+    /** The members of an attempt that timed out, which the next one avoids. */
+    private List<ServerEndpoint> avoidedServers = List.of();
+
     private int nextChunkIndex;
-    private long attemptCount;
+    private long lastAttemptNumber;
     private int timeoutCount;
-    private long createStartNanos;
-    private @Nullable WriterChunk pendingChunk;
-    private EventLoop.@Nullable Timer timer;
+    private int editsInFlightCount;
+    private EventLoop.@Nullable Timer delay;
     private @Nullable CompletableFuture<MetadataResponse> allocation;
-    private boolean isBusy;
-    private boolean isDelayRequested;
-    private boolean isLogging;
     private boolean isStopped;
 
     ChunkCreator(WriterGroup group, WriterLease lease, int nextChunkIndex, Listener listener) {
@@ -61,157 +72,230 @@ final class ChunkCreator implements WriterChunk.Listener {
         this.backoff = new Backoff(loop, Duration.ofMillis(10), Duration.ofSeconds(1));
     }
 
+    /** Allocations do not overlap, because each must know the pipelines before it. */
     boolean isBusy() {
-        return isBusy;
+        return allocation != null || delay != null || attempts.size() == MAX_ATTEMPT_COUNT;
+    }
+
+    /** Returns the number of chunks that have a pipeline and are not logged yet. */
+    int getAttemptCount() {
+        return attempts.size();
     }
 
     /** Starts an attempt whose pipeline differs from those of {@code usableChunks} where the cluster allows. */
     void createChunk(List<WriterChunk> usableChunks) {
-        isBusy = true;
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
                 .addAllSuspectStorageIds(group.getSuspects().getStorageIds());
-        for (WriterChunk chunk : usableChunks) {
-            Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
-            chunk.getMembers().forEach(member -> pipeline.addMembersBuilder().setStorageId(member.getStorageId()));
-        }
+        avoidedServers.forEach(server -> request.addSuspectStorageIds(server.getStorageId()));
+        avoidedServers = List.of();
+        Stream.concat(usableChunks.stream(), attempts.stream().map(attempt -> attempt.chunk))
+                .forEach(chunk -> {
+                    Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
+                    chunk.getMembers()
+                            .forEach(member -> pipeline.addMembersBuilder().setStorageId(member.getStorageId()));
+                });
         allocation = group.getMetadata().callLeader(MetadataRequest.newBuilder().setAllocate(request));
-        group.getLoop().handleResult(allocation, response -> createReplicas(response.getPipeline()), this::failAttempt);
+        group.getLoop().handleResult(allocation, response -> startAttempt(response.getPipeline()), error -> {
+            allocation = null;
+            reportFailure(error);
+        });
     }
 
     /** Delays the next attempt, for longer each time until {@link #resetBackoff}. */
     void delayNextAttempt() {
-        isDelayRequested = isBusy;
-        if (!isBusy) {
-            isBusy = true;
-            timer = backoff.scheduleRetry(() -> {
-                isBusy = false;
+        if (delay == null) {
+            delay = backoff.scheduleRetry(() -> {
+                delay = null;
                 listener.onCreatorIdle();
             });
         }
     }
 
-    /** Fails an attempt that waits for {@code lateServer} now, rather than at its own, longer timeout. */
-    void avoidServer(ServerEndpoint lateServer) {
-        if (pendingChunk != null && !isLogging && pendingChunk.getMembers().contains(lateServer)) {
-            failAttempt(LeaseFsException.create(ErrorCode.TIMEOUT, "chunk server %s is late", lateServer.getAddress()));
+    /** Fails the first attempt that waits for a silent or a suspected server now, rather than at its own timeout. */
+    void abandonLateAttempt(SwitchPolicy switchPolicy) {
+        for (Attempt attempt : attempts) {
+            if (!attempt.isCreated) {
+                List<ServerEndpoint> members = attempt.chunk.getMembers();
+                List<ServerEndpoint> silentMembers = switchPolicy.findSilentMembers(members);
+                group.getSuspects().recordDelay(silentMembers);
+                if (!silentMembers.isEmpty() || group.getSuspects().getScore(members) > attempt.initialScore) {
+                    failAttempt(attempt, attempt.createTimeoutError());
+                    return;
+                }
+            }
         }
     }
 
     void resetBackoff() {
-        isDelayRequested = false;
         backoff.reset();
     }
 
-    /** Gives up the current attempt. If it is logged all the same, the file's close or recovery seals it empty. */
+    /** Gives up every attempt. If one is logged all the same, the file's close or recovery seals it empty. */
     void stop() {
         isStopped = true;
         if (allocation != null) {
             allocation.cancel(false);
         }
-        discardAttempt();
-    }
-
-    @Override
-    public void onCreated(WriterChunk chunk) {
-        if (isLogging) {
-            return;
+        if (delay != null) {
+            delay.cancel();
         }
-        isLogging = true;
-        cancelTimer();
-        timeoutCount = 0;
-        group.getCreateTimeout().recordLatency(loop.getNanoTime() - createStartNanos);
-        group.getSuspects().recordResponse(chunk.getMembers());
-        AddChunk.Builder edit = AddChunk.newBuilder()
-                .setLease(lease.lease())
-                .setChunkIndex(chunk.getIndex())
-                .setPipelineId(chunk.getPipelineId());
-        chunk.getMembers().forEach(member -> edit.addMemberStorageIds(member.getStorageId()));
-        group.getLoop()
-                .handleResult(
-                        group.getMetadata()
-                                .applyLeaseEdit(
-                                        lease.session(),
-                                        EditRequest.newBuilder().setAddChunk(edit),
-                                        false),
-                        result -> finishAttempt(chunk),
-                        this::failAttempt);
+        discardAttempts(0);
     }
 
-    @Override
-    public void onAcknowledged(WriterChunk chunk, Progress progress) {
-        // Nothing has been sent to a chunk that is not logged.
-    }
-
-    @Override
-    public void onBroken(WriterChunk chunk, Failure failure) {
-        group.recordFailure(chunk, failure);
-        // The index may be used again only once AddChunk is known to have failed.
-        if (!isLogging) {
-            failAttempt(LeaseFsException.fromFailure(failure));
-        }
-    }
-
-    private void createReplicas(Pipeline pipeline) {
+    private void startAttempt(Pipeline pipeline) {
         allocation = null;
-        if (isStopped) {
+        if (!isStopped) {
+            attempts.add(new Attempt(CreateReplica.newBuilder()
+                    .setFileId(lease.lease().getFileId())
+                    .setChunkIndex(nextChunkIndex + attempts.size())
+                    .setVersion(lease.lease().getEpoch())
+                    .setAttempt(++lastAttemptNumber)
+                    .setPipelineId(loop.getRandom().nextLong() | 1)
+                    .addAllMembers(pipeline.getMembersList())
+                    .setCapacityBytes(lease.session().getChunkSizeBytes())
+                    .build()));
+            listener.onCreatorIdle();
+        }
+    }
+
+    /** Logs the leading attempts whose replicas exist, with one edit each, unless such a round is in flight. */
+    private void logCreatedChunks() {
+        if (editsInFlightCount > 0) {
             return;
         }
-        CreateReplica replica = CreateReplica.newBuilder()
-                .setFileId(lease.lease().getFileId())
-                .setChunkIndex(nextChunkIndex)
-                .setVersion(lease.lease().getEpoch())
-                .setAttempt(++attemptCount)
-                .setPipelineId(loop.getRandom().nextLong() | 1)
-                .addAllMembers(pipeline.getMembersList())
-                .setCapacityBytes(lease.session().getChunkSizeBytes())
-                .build();
-        var chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, this);
-        pendingChunk = chunk;
-        createStartNanos = loop.getNanoTime();
-        timer = new Deadline(loop, group.getCreateTimeout().getTimeoutNanos(timeoutCount), () -> {
-            timeoutCount++;
-            group.getSuspects().recordDelay(chunk.getMembers());
-            failAttempt(
-                    LeaseFsException.create(ErrorCode.TIMEOUT, "%s was not created in time", chunk.describeChunk()));
-        });
-    }
-
-    private void finishAttempt(WriterChunk chunk) {
-        if (!isStopped) {
-            nextChunkIndex++;
-            pendingChunk = null;
-            isLogging = false;
-            isBusy = false;
-            if (isDelayRequested) {
-                delayNextAttempt();
-            }
-            listener.onChunkLogged(chunk);
+        List<Attempt> round =
+                attempts.stream().takeWhile(attempt -> attempt.isCreated).toList();
+        editsInFlightCount = round.size();
+        for (Attempt attempt : round) {
+            attempt.isLogging = true;
+            attempt.logFailure = null;
+            AddChunk.Builder edit = AddChunk.newBuilder()
+                    .setLease(lease.lease())
+                    .setChunkIndex(attempt.chunk.getIndex())
+                    .setPipelineId(attempt.chunk.getPipelineId());
+            attempt.chunk.getMembers().forEach(member -> edit.addMemberStorageIds(member.getStorageId()));
+            group.getLoop()
+                    .handleResult(
+                            group.getMetadata()
+                                    .applyLeaseEdit(
+                                            lease.session(),
+                                            EditRequest.newBuilder().setAddChunk(edit),
+                                            false),
+                            result -> finishEdit(round),
+                            error -> {
+                                attempt.logFailure = error;
+                                finishEdit(round);
+                            });
         }
     }
 
-    private void failAttempt(LeaseFsException cause) {
+    /**
+     * An edit applies only after that of the previous index, so the successes are a prefix of the round. A retry can
+     * overtake its predecessor and be refused; that attempt is logged again in the next round.
+     */
+    private void finishEdit(List<Attempt> round) {
+        if (--editsInFlightCount > 0 || isStopped) {
+            return;
+        }
+        round.forEach(attempt -> attempt.isLogging = false);
+        List<Attempt> logged =
+                round.stream().takeWhile(attempt -> attempt.logFailure == null).toList();
+        attempts.subList(0, logged.size()).clear();
+        nextChunkIndex += logged.size();
+        for (Attempt attempt : round) {
+            LeaseFsException failure = attempt.logFailure;
+            if (failure != null && (WriterLease.isFatal(failure) || logged.isEmpty())) {
+                discardAttempts(0);
+                reportFailure(failure);
+            }
+        }
+        for (Attempt attempt : logged) {
+            if (isStopped) {
+                attempt.chunk.retire();
+            } else {
+                listener.onChunkLogged(attempt.chunk);
+            }
+        }
+        logCreatedChunks();
         if (!isStopped) {
-            discardAttempt();
-            isBusy = false;
+            listener.onCreatorIdle();
+        }
+    }
+
+    /** The later attempts go too, because indexes have no gaps. */
+    private void failAttempt(Attempt attempt, LeaseFsException cause) {
+        discardAttempts(attempts.indexOf(attempt));
+        reportFailure(cause);
+    }
+
+    private void reportFailure(LeaseFsException cause) {
+        if (!isStopped) {
             delayNextAttempt();
             listener.onAttemptFailed(cause);
         }
     }
 
-    private void discardAttempt() {
-        cancelTimer();
-        isLogging = false;
-        if (pendingChunk != null) {
-            pendingChunk.retire();
-            pendingChunk = null;
+    private void discardAttempts(int startIndex) {
+        List<Attempt> discarded = attempts.subList(startIndex, attempts.size());
+        for (Attempt attempt : discarded) {
+            attempt.deadline.cancel();
+            attempt.chunk.retire();
         }
+        discarded.clear();
     }
 
-    private void cancelTimer() {
-        if (timer != null) {
-            timer.cancel();
-            timer = null;
+    private final class Attempt implements WriterChunk.Listener {
+        final long startNanos = loop.getNanoTime();
+        final WriterChunk chunk;
+        final long initialScore;
+        final Deadline deadline;
+        boolean isCreated;
+        boolean isLogging;
+
+        @Nullable
+        LeaseFsException logFailure;
+
+        Attempt(CreateReplica replica) {
+            chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, this);
+            initialScore = group.getSuspects().getScore(replica.getMembersList());
+            deadline = new Deadline(loop, group.getCreateTimeout().getTimeoutNanos(timeoutCount), this::handleTimeout);
+        }
+
+        @Override
+        public void onCreated(WriterChunk createdChunk) {
+            if (!isCreated) {
+                isCreated = true;
+                deadline.cancel();
+                timeoutCount = 0;
+                group.getCreateTimeout().recordLatency(loop.getNanoTime() - startNanos);
+                group.getSuspects().recordResponse(chunk.getMembers());
+                logCreatedChunks();
+            }
+        }
+
+        @Override
+        public void onAcknowledged(WriterChunk acknowledgedChunk, Progress progress) {
+            // Nothing has been sent to a chunk that is not logged.
+        }
+
+        @Override
+        public void onBroken(WriterChunk brokenChunk, Failure failure) {
+            group.recordFailure(failure);
+            if (!isLogging) {
+                failAttempt(this, LeaseFsException.fromFailure(failure));
+            }
+        }
+
+        LeaseFsException createTimeoutError() {
+            return LeaseFsException.create(ErrorCode.TIMEOUT, "%s was not created in time", chunk.describeChunk());
+        }
+
+        /** A timeout names no server, so it adds no suspect: three false ones would confine all chunks to the rest. */
+        private void handleTimeout() {
+            timeoutCount++;
+            avoidedServers = chunk.getMembers();
+            failAttempt(this, createTimeoutError());
         }
     }
 }

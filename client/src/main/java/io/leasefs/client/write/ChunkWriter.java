@@ -29,7 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, ClientLoop.Operation {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
-    private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long TICK_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long MAX_REPLACEMENT_DELAY_NANOS =
+            Duration.ofSeconds(2).toNanos();
 
     /** One full server does not make a full cluster, so other pipelines are tried for this long. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -67,6 +69,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private boolean isReserveRequested;
     private boolean isActiveChunkLate;
     private boolean isWaiting;
+    private boolean isReplacementDeferred;
     private boolean isTickScheduled;
 
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
@@ -81,7 +84,8 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, this::advance, this::onAttemptFailed);
         this.reservePolicy = new ReservePolicy(chunkSizeBytes);
-        this.switchPolicy = new SwitchPolicy(group.getAcknowledgementTimeout(), loop.getNanoTime());
+        this.switchPolicy = new SwitchPolicy(
+                group.getAcknowledgementTimeout(), group.getLoop().getPipelinePool(), loop.getNanoTime());
         this.pipelineWait = new CappedStopwatch(loop, TICK_NANOS);
         this.streamWait = new CappedStopwatch(loop, TICK_NANOS);
         this.bufferState = new WriteBuffer.State(grant.getLength(), false, false);
@@ -157,7 +161,6 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         if (lastProblem instanceof NoSpaceException || window.isEmpty()) {
             lastProblem = null;
         }
-        advance();
     }
 
     @Override
@@ -201,13 +204,14 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             return;
         }
         LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
-        group.recordFailure(chunk, failure);
+        group.recordFailure(failure);
         lastProblem = LeaseFsException.fromFailure(failure);
         if (chunk.equals(chunks.getActiveChunk())) {
             leaveActiveChunk();
         }
         // A fault that breaks every new pipeline must not consume chunks at full speed.
         creator.delayNextAttempt();
+        deferReplacement();
         advance();
     }
 
@@ -258,6 +262,17 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         isActiveChunkLate = false;
     }
 
+    /** A failed server breaks chunks of many writers at once, and replacing them all at once would delay flushes. */
+    private void deferReplacement() {
+        if (!isReplacementDeferred) {
+            isReplacementDeferred = true;
+            loop.schedule(loop.getRandom().nextLong(MAX_REPLACEMENT_DELAY_NANOS), () -> {
+                isReplacementDeferred = false;
+                advance();
+            });
+        }
+    }
+
     private void replenishChunks() {
         int reserveCount = chunks.countReservesAfter(-1);
         int activeCount = chunks.getActiveChunk() == null ? 0 : 1;
@@ -266,9 +281,14 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             reserveResult = null;
             result.complete(null);
         }
+        boolean canDefer = activeCount + reserveCount > 0
+                && reserveResult == null
+                && !isActiveChunkLate
+                && reservePolicy.isRateLow();
         if (!creator.isBusy()
-                && chunks.getChunkCount() < Protocols.MAX_OPEN_CHUNKS
-                && reserveCount < computeRequiredReserveCount()) {
+                && !(isReplacementDeferred && canDefer)
+                && chunks.getChunkCount() + creator.getAttemptCount() < Protocols.MAX_OPEN_CHUNKS
+                && reserveCount + creator.getAttemptCount() < computeRequiredReserveCount()) {
             creator.createChunk(chunks.getUsableChunks());
         }
     }
@@ -290,16 +310,16 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         return requiredCount;
     }
 
-    /** A slow pipeline is left only for a less suspected one, and may not spend the last reserved chunk. */
+    /** A pipeline is left only for a less suspected one, and only a silent one may spend the last reserved chunk. */
     private @Nullable WriterChunk findSwitchTarget(WriterChunk activeChunk, boolean isSilent) {
         WriterChunk target = chunks.findBestReserve();
-        if (target == null || isSilent) {
-            return target;
+        if (target == null) {
+            return null;
         }
         SuspectList suspects = group.getSuspects();
         boolean isBetter =
                 suspects.getScore(target.getMembers()) < Math.max(1, suspects.getScore(activeChunk.getMembers()));
-        return isBetter && chunks.countReservesAfter(target.getIndex()) > 0 ? target : null;
+        return isBetter && (isSilent || chunks.countReservesAfter(target.getIndex()) > 0) ? target : null;
     }
 
     private void updateWaitState() {
@@ -331,28 +351,31 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             if (activeChunk != null && window.hasPacketsInFlight()) {
                 switchIfLate(activeChunk);
             }
+            creator.abandonLateAttempt(switchPolicy);
             advance();
         }
     }
 
     private void switchIfLate(WriterChunk activeChunk) {
         long waitNanos = pipelineWait.getElapsedNanos();
-        if (!switchPolicy.isLate(waitNanos)) {
+        List<ServerEndpoint> lateMembers = switchPolicy.findSilentMembers(activeChunk.getMembers());
+        boolean isSilent = !lateMembers.isEmpty();
+        if (!isSilent && switchPolicy.isLate(waitNanos)) {
+            lateMembers = activeChunk.findLateMembers(window);
+        } else if (!isSilent && switchPolicy.isLate(2 * waitNanos)) {
             // The probe starts at half of the timeout, so that its answers are there when the timeout passes.
-            if (switchPolicy.isLate(2 * waitNanos)) {
-                activeChunk.startProbe();
-            }
-            return;
+            activeChunk.startProbe();
         }
-        if (!isActiveChunkLate) {
+        if (!lateMembers.isEmpty() && (!isActiveChunkLate || group.getSuspects().getScore(lateMembers) == 0)) {
             isActiveChunkLate = true;
-            List<ServerEndpoint> lateMembers = activeChunk.findLateMembers(window);
             group.getSuspects().recordDelay(lateMembers);
-            if (lateMembers.size() == 1) {
-                creator.avoidServer(lateMembers.get(0));
-            }
         }
-        WriterChunk target = findSwitchTarget(activeChunk, switchPolicy.isSilent(waitNanos));
+        WriterChunk target = null;
+        if (switchPolicy.isStalled(waitNanos)) {
+            target = chunks.findBestReserve();
+        } else if (!lateMembers.isEmpty()) {
+            target = findSwitchTarget(activeChunk, isSilent);
+        }
         if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
             LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
             leaveActiveChunk();

@@ -47,7 +47,8 @@ final class PipelineProbe {
 
     /**
      * Returns the members that hold nothing after the acknowledged packets, up to the first one that has not answered:
-     * those behind it may never have received the packets. If every member is ahead, all are returned.
+     * those behind it may never have received the packets. If that is every member, no server stands out and the
+     * result is empty.
      */
     List<ServerEndpoint> findLateMembers(SendWindow window) {
         var lateMembers = new ArrayList<ServerEndpoint>();
@@ -62,7 +63,7 @@ final class PipelineProbe {
                 break;
             }
         }
-        return lateMembers.isEmpty() ? members : lateMembers;
+        return lateMembers.size() == members.size() ? List.of() : lateMembers;
     }
 
     void close() {

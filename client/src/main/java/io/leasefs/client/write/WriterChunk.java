@@ -97,7 +97,7 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     List<ServerEndpoint> findLateMembers(SendWindow window) {
-        return probe == null ? getMembers() : probe.findLateMembers(window);
+        return probe == null ? List.of() : probe.findLateMembers(window);
     }
 
     boolean isRetired() {

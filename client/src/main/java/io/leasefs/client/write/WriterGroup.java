@@ -141,14 +141,9 @@ public final class WriterGroup {
         return false;
     }
 
-    void recordFailure(WriterChunk chunk, Failure failure) {
-        if (failure.getCode() == ErrorCode.LEASE_LOST) {
-            return;
-        }
-        if (failure.getSuspectStorageId() != 0) {
+    void recordFailure(Failure failure) {
+        if (failure.getCode() != ErrorCode.LEASE_LOST && failure.getSuspectStorageId() != 0) {
             suspects.recordFailure(failure.getSuspectStorageId());
-        } else {
-            suspects.recordDelay(chunk.getMembers());
         }
     }
 

@@ -11,6 +11,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.QueryReplica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.Map;
 /** Multiplexes streams over one connection, which it closes when the peer is silent or no stream uses it. */
 final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private static final int MAX_UNUSED_HEARTBEAT_COUNT = 15;
+    private static final long MIN_PING_INTERVAL_NANOS = 20_000_000;
     private static final PipelineRequest HEARTBEAT = PipelineRequest.newBuilder()
             .setHeartbeat(Empty.getDefaultInstance())
             .build();
@@ -31,9 +33,12 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private final HeartbeatMonitor monitor;
     private long lastStreamId;
     private int unusedHeartbeatCount;
+    private long pingNanos;
+    private boolean isPingUnanswered;
 
     PipelineConnection(EventLoop loop, Network network, String address, Runnable closeHandler) {
         this.address = address;
+        this.pingNanos = loop.getNanoTime() - MIN_PING_INTERVAL_NANOS;
         this.closeHandler = closeHandler;
         this.connection = network.connect(Protocols.PIPELINE, address, loop, this);
         this.monitor = HeartbeatMonitor.startForPipeline(loop, this::sendHeartbeat, this::handleSilence);
@@ -52,6 +57,22 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     void send(PipelineRequest request, ByteBuf payload) {
         monitor.recordSend();
         connection.send(request, payload);
+    }
+
+    /** The ping is a query for no replica. Any message from the peer counts as its answer. */
+    long measureSilenceNanos(long nowNanos) {
+        if (!isPingUnanswered && nowNanos - pingNanos >= MIN_PING_INTERVAL_NANOS) {
+            isPingUnanswered = true;
+            pingNanos = nowNanos;
+            unusedHeartbeatCount = 0;
+            send(
+                    PipelineRequest.newBuilder()
+                            .setStreamId(allocateStreamId())
+                            .setQuery(QueryReplica.getDefaultInstance())
+                            .build(),
+                    Unpooled.EMPTY_BUFFER);
+        }
+        return isPingUnanswered ? nowNanos - pingNanos : 0;
     }
 
     /** Returns whether the stream was open. */
@@ -88,6 +109,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     @Override
     public void onMessage(PipelineResponse response, ByteBuf payload) {
         monitor.recordReceive();
+        isPingUnanswered = false;
         PipelineStream stream = streams.get(response.getStreamId());
         if (stream == null || response.hasHeartbeat()) {
             return;
