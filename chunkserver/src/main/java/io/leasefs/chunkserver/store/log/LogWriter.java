@@ -30,6 +30,9 @@ final class LogWriter {
     /** Bounds what copies and compaction add to the wait of a flush. */
     private static final int MAX_BACKGROUND_BYTES = 1 << 20;
 
+    /** A batch of this size has amortized its sync, so the next one follows at once. */
+    private static final int MAX_PACED_BATCH_BYTES = 4 << 20;
+
     /** Charged per request, so that the byte limits bound the table too. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -48,11 +51,13 @@ final class LogWriter {
     private final Catalog catalog;
     private final SegmentAppender appender;
     private final SpareSegment spare;
+    private final CommitPacer pacer;
     private final ArrayDeque<Request> foregroundQueue = new ArrayDeque<>();
     private final ArrayDeque<Request> backgroundQueue = new ArrayDeque<>();
     private Runnable batchListener = () -> {};
     private long nextAddress;
     private long writtenBytes;
+    private int lastBatchBytes;
     private boolean isBusy;
 
     /** While set, only records without a payload are written, into the spare segment. */
@@ -72,6 +77,7 @@ final class LogWriter {
         this.catalog = catalog;
         this.appender = new SegmentAppender(attachedDisk.disk(), format, spare);
         this.spare = spare;
+ this.pacer = new CommitPacer(loop.getNanoTime());
         this.nextAddress = Addresses.createAddress(firstSegment, 0);
     }
 
@@ -100,6 +106,9 @@ final class LogWriter {
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setSerialNumber(serialNumber)
                 .setAppend(AppendRecord.newBuilder().setPosition(position));
+        if (position > 0) {
+            pacer.recordContinuation(serialNumber);
+        }
         return submitRequest(record, packets, isBackground);
     }
 
@@ -144,9 +153,12 @@ final class LogWriter {
                     .whenComplete((_, _) -> loop.execute(this::startBatch));
             return;
         }
+        long pacingDelayNanos = pacer.computeDelayNanos(loop.getNanoTime());
         if (isDiskFull
                 && (!backgroundQueue.isEmpty() || foregroundQueue.stream().anyMatch(Request::hasPayload))) {
             probeFreeSpace();
+        } else if (pacingDelayNanos > 0 && lastBatchBytes < MAX_PACED_BATCH_BYTES) {
+            loop.schedule(pacingDelayNanos, this::startBatch);
         } else {
             writeBatch();
         }
@@ -198,6 +210,8 @@ final class LogWriter {
             payloads.addAll(request.payload());
             payloadBytes += request.payloadBytes();
         }
+        pacer.recordBatchStart(loop.getNanoTime());
+ lastBatchBytes = payloadBytes;
         long address = nextAddress;
         boolean usesSpare = isDiskFull;
         Batch batch = BatchFormat.createBatch(address, table.build(), payloadBytes);
