@@ -18,9 +18,7 @@ import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -48,6 +46,7 @@ public final class CommandProcessor {
     private final Scrubber scrubber;
     private final PipelineService pipelineService;
     private final Queue<DeferredCommand> deferredCommands = new ArrayDeque<>();
+    private final PacedQueue pacedCommands;
     private int runningCount;
     private boolean isChangingTerm = true;
 
@@ -59,6 +58,7 @@ public final class CommandProcessor {
             Scrubber scrubber,
             PipelineService pipelineService) {
         this.loop = loop;
+        this.pacedCommands = new PacedQueue(loop);
         this.volumes = volumes;
         this.replicaManager = replicaManager;
         this.copier = copier;
@@ -80,6 +80,7 @@ public final class CommandProcessor {
         if (termOrder > 0) {
             isChangingTerm = true;
             deferredCommands.clear();
+            pacedCommands.clear();
             copier.cancelCopies(_ -> true);
         }
         if (!isChangingTerm) {
@@ -107,32 +108,36 @@ public final class CommandProcessor {
             pipelineService.setDecommissionId(command.getDecommissionId());
         }
         for (SealReplica seal : command.getSealsList()) {
-            runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal));
+            pacedCommands.addCommand(
+                    seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal)));
         }
         for (FenceReplica fence : command.getFencesList()) {
             runOperation(
                     MAX_RUNNING_COUNT,
                     () -> replicaManager.fenceReplica(fence).thenAccept(connection::queueFenceResult));
         }
-        Set<ChunkId> deletedChunkIds = new HashSet<>();
         for (DeleteReplica delete : command.getDeletesList()) {
-            if (delete.getPipelineId() == 0) {
-                deletedChunkIds.add(new ChunkId(delete.getFileId(), delete.getChunkIndex()));
-            }
-            runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
-        }
-        if (!deletedChunkIds.isEmpty()) {
-            copier.cancelCopies(copy -> deletedChunkIds.contains(new ChunkId(copy.getFileId(), copy.getChunkIndex())));
+            pacedCommands.addCommand(delete, () -> deleteReplica(delete));
         }
         for (CopyReplica copy : command.getCopiesList()) {
-            runOperation(
-                    MAX_RUNNING_COUNT,
-                    () -> copier.copyReplica(copy)
-                            .thenAccept(result -> connection.queueMessage(
-                                    ReportMessage.newBuilder().setCopyResult(result))));
+            pacedCommands.addCommand(
+                    copy,
+                    () -> runOperation(
+                            MAX_RUNNING_COUNT,
+                            () -> copier.copyReplica(copy)
+                                    .thenAccept(result -> connection.queueMessage(
+                                            ReportMessage.newBuilder().setCopyResult(result)))));
         }
         for (VerifyReplica verification : command.getVerificationsList()) {
             scrubber.requestVerification(new ChunkId(verification.getFileId(), verification.getChunkIndex()));
+        }
+    }
+
+    private void deleteReplica(DeleteReplica delete) {
+        runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
+        if (delete.getPipelineId() == 0) {
+            copier.cancelCopies(
+                    copy -> copy.getFileId() == delete.getFileId() && copy.getChunkIndex() == delete.getChunkIndex());
         }
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportConnection implements ConnectionListener<ReportCommand> {
     private static final int MAX_ITEMS_PER_MESSAGE = 16_384;
     private static final int MAX_QUEUED_COUNT = 1 << 17;
-    private static final Duration BATCH_DELAY = Duration.ofMillis(1);
+    private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
     /** 10 s, counted in heartbeats, so that a pause of this process is not taken for the peer's silence. */
     private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 20;

@@ -77,7 +77,7 @@ final class LogWriter {
         this.catalog = catalog;
         this.appender = new SegmentAppender(attachedDisk.disk(), format, spare);
         this.spare = spare;
- this.pacer = new CommitPacer(loop.getNanoTime());
+        this.pacer = new CommitPacer(loop.getNanoTime());
         this.nextAddress = Addresses.createAddress(firstSegment, 0);
     }
 
@@ -211,7 +211,7 @@ final class LogWriter {
             payloadBytes += request.payloadBytes();
         }
         pacer.recordBatchStart(loop.getNanoTime());
- lastBatchBytes = payloadBytes;
+        lastBatchBytes = payloadBytes;
         long address = nextAddress;
         boolean usesSpare = isDiskFull;
         Batch batch = BatchFormat.createBatch(address, table.build(), payloadBytes);
