@@ -13,9 +13,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Rebuilds a catalog from the newest checkpoint and the tables of the later batches. It writes nothing. Blocks. */
 final class LogLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
+
     /**
      * What a load found.
      *
@@ -85,9 +89,15 @@ final class LogLoader {
     /** A torn or damaged batch is skipped block by block, so that it costs only its own records. */
     private static void replaySegment(Disk disk, BatchFormat format, long startAddress, Catalog catalog)
             throws IOException {
-        try (DiskFile file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(startAddress)))) {
+        int number = Addresses.getSegment(startAddress);
+        try (DiskFile file = disk.openFile(Addresses.getSegmentPath(number))) {
             // After a process crash the last batch may be readable but not durable.
-            file.sync();
+            try {
+                file.sync();
+            } catch (IOException error) {
+                LOG.error("Cannot sync segment {} on disk {}: {}", number, disk.getName(), error.toString());
+                catalog.getSegments().addSegment(number).hasFailedSync = true;
+            }
             long sizeBytes = Math.min(file.getSize(), Integer.MAX_VALUE);
             long address = startAddress;
             while (Addresses.getPosition(address) < sizeBytes) {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import java.util.Arrays;
 import java.util.List;
 
 /** How much of each segment file is live. Confined to the store's loop. */
@@ -11,6 +12,9 @@ final class SegmentTable {
         long sizeBytes;
         long payloadBytes;
         long liveBytes;
+
+        /** The sync at start-up failed, so the last batch may be readable but not durable. */
+        boolean hasFailedSync;
 
         private Segment(int number) {
             this.number = number;
@@ -44,6 +48,12 @@ final class SegmentTable {
             }
         }
         return true;
+    }
+
+    boolean hasFailedSync(long[] footprint) {
+        return Arrays.stream(footprint)
+                .mapToObj(usage -> segments.get(Addresses.getSegment(usage)))
+                .anyMatch(segment -> segment != null && segment.hasFailedSync);
     }
 
     /** Adds {@code byteCount}, which may be negative, to the live bytes. A segment whose file is gone is ignored. */

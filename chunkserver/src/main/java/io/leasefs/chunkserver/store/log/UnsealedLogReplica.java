@@ -98,6 +98,14 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         return store.deleteReplica(serialNumber);
     }
 
+    /** Loading the log has synced every segment that needed it. The segment table is not modified meanwhile. */
+    @Override
+    protected void syncLoadedPackets() throws IOException {
+        if (log.catalog().getSegments().hasFailedSync(getExtents().computeFootprint())) {
+            throw new IOException("the sync of a segment with its packets failed");
+        }
+    }
+
     private ExtentMap getExtents() {
         return ((Unsealed) getEntry()).extents();
     }

@@ -74,8 +74,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     protected abstract CompletableFuture<Void> removeStoredReplica();
 
-    /** Makes durable what an earlier process wrote, unless loading the store did. Blocks. */
-    protected void syncLoadedPackets() throws IOException {}
+    /** Makes durable what an earlier process wrote. Blocks. */
+    protected abstract void syncLoadedPackets() throws IOException;
 
     /** Runs once, after the last {@link #storePackets} has completed. */
     protected void releaseAppendResources() {}
