@@ -152,14 +152,15 @@ final class Feed {
         FeedFile file = files.get(number);
         if (number == requestedFileCount) {
             requestedFileCount++;
-            client.createFile(file.path).whenComplete((writer, error) -> {
-                if (error == null) {
-                    file.created.complete(writer);
-                } else {
-                    failFeed(file, error);
-                    file.created.completeExceptionally(error);
-                }
-            });
+            client.createFile(file.path, number == 0 || workload.openAheadTime().isPositive())
+                    .whenComplete((writer, error) -> {
+                        if (error == null) {
+                            file.created.complete(writer);
+                        } else {
+                            failFeed(file, error);
+                            file.created.completeExceptionally(error);
+                        }
+                    });
         }
         return file.created;
     }

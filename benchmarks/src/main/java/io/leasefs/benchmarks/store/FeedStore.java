@@ -45,8 +45,8 @@ public interface FeedStore extends AutoCloseable {
 
     /** Confined to its event loop. */
     interface Client {
-        /** Creates a file, and prepares it for flushes as far as the store allows. */
-        CompletableFuture<Writer> createFile(String path);
+        /** Creates a file. If it is opened ahead of its first flush, it is prepared as far as the store allows. */
+        CompletableFuture<Writer> createFile(String path, boolean isOpenedAhead);
     }
 
     /** Confined to its client's event loop. At most one call is outstanding. */

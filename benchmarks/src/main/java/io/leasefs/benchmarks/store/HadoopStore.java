@@ -75,7 +75,7 @@ public final class HadoopStore implements FeedStore {
     @Override
     public Client openClient(EventLoop loop) throws IOException {
         FileSystem clientFileSystem = openFileSystem();
-        return path -> submitCall(loop, () -> new HadoopWriter(loop, clientFileSystem, path));
+        return (path, _) -> submitCall(loop, () -> new HadoopWriter(loop, clientFileSystem, path));
     }
 
     private <T> CompletableFuture<T> submitCall(EventLoop loop, Callable<T> call) {

@@ -45,8 +45,10 @@ public final class LeaseFsStore implements FeedStore {
         networks.add(new SocketNetwork(config.clusterId()));
         AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
         writingClients.add(client);
-        return path -> client.createFile(path)
-                .thenCompose(writer -> writer.reserveChunks().thenApply(_ -> new LeaseFsWriter(writer, path)));
+        return (path, isOpenedAhead) -> client.createFile(path)
+                .thenCompose(
+                        writer -> (isOpenedAhead ? writer.reserveChunks() : CompletableFuture.completedFuture(null))
+                                .thenApply(_ -> new LeaseFsWriter(writer, path)));
     }
 
     @Override

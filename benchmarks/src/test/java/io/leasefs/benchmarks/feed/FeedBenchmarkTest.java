@@ -132,7 +132,7 @@ class FeedBenchmarkTest {
 
         @Override
         public Client openClient(EventLoop loop) {
-            return path -> CompletableFuture.completedFuture(new Writer() {
+            return (path, _) -> CompletableFuture.completedFuture(new Writer() {
                 @Override
                 public CompletableFuture<?> appendAndFlush(int lengthBytes) {
                     lengthsByPath.merge(path, lengthBytes, Integer::sum);

@@ -5,6 +5,7 @@ import io.leasefs.client.runtime.Deadline;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.EditRequest;
@@ -58,7 +59,7 @@ final class ChunkCreator {
     private int nextChunkIndex;
     private long lastAttemptNumber;
     private int timeoutCount;
-    private int editsInFlightCount;
+    private boolean isBackingOff;
     private EventLoop.@Nullable Timer delay;
     private @Nullable CompletableFuture<MetadataResponse> allocation;
     private boolean isStopped;
@@ -72,9 +73,13 @@ final class ChunkCreator {
         this.backoff = new Backoff(loop, Duration.ofMillis(10), Duration.ofSeconds(1));
     }
 
-    /** Allocations do not overlap, because each must know the pipelines before it. */
+    /** Allocations do not overlap, because each must know the pipelines before it. After a failure nothing does. */
     boolean isBusy() {
-        return allocation != null || delay != null || attempts.size() == MAX_ATTEMPT_COUNT;
+        return allocation != null || delay != null || attempts.size() >= (isBackingOff ? 1 : MAX_ATTEMPT_COUNT);
+    }
+
+    boolean hasWorkInFlight() {
+        return allocation != null || !attempts.isEmpty();
     }
 
     /** Returns the number of chunks that have a pipeline and are not logged yet. */
@@ -104,6 +109,7 @@ final class ChunkCreator {
 
     /** Delays the next attempt, for longer each time until {@link #resetBackoff}. */
     void delayNextAttempt() {
+        isBackingOff = true;
         if (delay == null) {
             delay = backoff.scheduleRetry(() -> {
                 delay = null;
@@ -128,6 +134,7 @@ final class ChunkCreator {
     }
 
     void resetBackoff() {
+        isBackingOff = false;
         backoff.reset();
     }
 
@@ -159,66 +166,41 @@ final class ChunkCreator {
         }
     }
 
-    /** Logs the leading attempts whose replicas exist, with one edit each, unless such a round is in flight. */
+    /** Logs the leading attempts whose replicas exist in one edit, unless an edit is in flight. */
     private void logCreatedChunks() {
-        if (editsInFlightCount > 0) {
+        List<Attempt> created =
+                attempts.stream().takeWhile(attempt -> attempt.isCreated).toList();
+        if (created.isEmpty() || created.get(0).isLogging) {
             return;
         }
-        List<Attempt> round =
-                attempts.stream().takeWhile(attempt -> attempt.isCreated).toList();
-        editsInFlightCount = round.size();
-        for (Attempt attempt : round) {
+        AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease.lease());
+        for (Attempt attempt : created) {
             attempt.isLogging = true;
-            attempt.logFailure = null;
-            AddChunk.Builder edit = AddChunk.newBuilder()
-                    .setLease(lease.lease())
+            AddChunk.Builder chunk = edit.addChunksBuilder()
                     .setChunkIndex(attempt.chunk.getIndex())
                     .setPipelineId(attempt.chunk.getPipelineId());
-            attempt.chunk.getMembers().forEach(member -> edit.addMemberStorageIds(member.getStorageId()));
-            group.getLoop()
-                    .handleResult(
-                            group.getMetadata()
-                                    .applyLeaseEdit(
-                                            lease.session(),
-                                            EditRequest.newBuilder().setAddChunk(edit),
-                                            false),
-                            result -> finishEdit(round),
-                            error -> {
-                                attempt.logFailure = error;
-                                finishEdit(round);
-                            });
+            attempt.chunk.getMembers().forEach(member -> chunk.addMemberStorageIds(member.getStorageId()));
         }
+        group.getLoop()
+                .handleResult(
+                        group.getMetadata()
+                                .applyLeaseEdit(
+                                        lease.session(),
+                                        EditRequest.newBuilder().setAddChunks(edit),
+                                        false),
+                        result -> finishAttempts(created),
+                        error -> {
+                            discardAttempts(0);
+                            reportFailure(error);
+                        });
     }
 
-    /**
-     * An edit applies only after that of the previous index, so the successes are a prefix of the round. A retry can
-     * overtake its predecessor and be refused; that attempt is logged again in the next round.
-     */
-    private void finishEdit(List<Attempt> round) {
-        if (--editsInFlightCount > 0 || isStopped) {
-            return;
-        }
-        round.forEach(attempt -> attempt.isLogging = false);
-        List<Attempt> logged =
-                round.stream().takeWhile(attempt -> attempt.logFailure == null).toList();
-        attempts.subList(0, logged.size()).clear();
-        nextChunkIndex += logged.size();
-        for (Attempt attempt : round) {
-            LeaseFsException failure = attempt.logFailure;
-            if (failure != null && (WriterLease.isFatal(failure) || logged.isEmpty())) {
-                discardAttempts(0);
-                reportFailure(failure);
-            }
-        }
-        for (Attempt attempt : logged) {
-            if (isStopped) {
-                attempt.chunk.retire();
-            } else {
-                listener.onChunkLogged(attempt.chunk);
-            }
-        }
-        logCreatedChunks();
+    private void finishAttempts(List<Attempt> logged) {
         if (!isStopped) {
+            attempts.subList(0, logged.size()).clear();
+            nextChunkIndex += logged.size();
+            logged.forEach(attempt -> listener.onChunkLogged(attempt.chunk));
+            logCreatedChunks();
             listener.onCreatorIdle();
         }
     }
@@ -252,9 +234,6 @@ final class ChunkCreator {
         final Deadline deadline;
         boolean isCreated;
         boolean isLogging;
-
-        @Nullable
-        LeaseFsException logFailure;
 
         Attempt(CreateReplica replica) {
             chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, this);

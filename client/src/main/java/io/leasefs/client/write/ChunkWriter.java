@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, ClientLoop.Operation {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
     private static final long TICK_NANOS = Duration.ofMillis(40).toNanos();
-    private static final long MAX_REPLACEMENT_DELAY_NANOS =
-            Duration.ofSeconds(2).toNanos();
 
     /** One full server does not make a full cluster, so other pipelines are tried for this long. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -69,7 +67,6 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private boolean isReserveRequested;
     private boolean isActiveChunkLate;
     private boolean isWaiting;
-    private boolean isReplacementDeferred;
     private boolean isTickScheduled;
 
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
@@ -211,7 +208,6 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         }
         // A fault that breaks every new pipeline must not consume chunks at full speed.
         creator.delayNextAttempt();
-        deferReplacement();
         advance();
     }
 
@@ -262,17 +258,6 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         isActiveChunkLate = false;
     }
 
-    /** A failed server breaks chunks of many writers at once, and replacing them all at once would delay flushes. */
-    private void deferReplacement() {
-        if (!isReplacementDeferred) {
-            isReplacementDeferred = true;
-            loop.schedule(loop.getRandom().nextLong(MAX_REPLACEMENT_DELAY_NANOS), () -> {
-                isReplacementDeferred = false;
-                advance();
-            });
-        }
-    }
-
     private void replenishChunks() {
         int reserveCount = chunks.countReservesAfter(-1);
         int activeCount = chunks.getActiveChunk() == null ? 0 : 1;
@@ -281,15 +266,15 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             reserveResult = null;
             result.complete(null);
         }
-        boolean canDefer = activeCount + reserveCount > 0
-                && reserveResult == null
-                && !isActiveChunkLate
-                && reservePolicy.isRateLow();
-        if (!creator.isBusy()
-                && !(isReplacementDeferred && canDefer)
-                && chunks.getChunkCount() + creator.getAttemptCount() < Protocols.MAX_OPEN_CHUNKS
-                && reserveCount + creator.getAttemptCount() < computeRequiredReserveCount()) {
+        int attemptCount = creator.getAttemptCount();
+        boolean needsChunk = !creator.isBusy()
+                && chunks.getChunkCount() + attemptCount < Protocols.MAX_OPEN_CHUNKS
+                && reserveCount + attemptCount < computeRequiredReserveCount();
+        boolean isUrgent = isActiveChunkLate || (!window.isEmpty() && activeCount + attemptCount == 0);
+        if (needsChunk && (isUrgent || group.getCreationLimiter().tryAdmit(this))) {
             creator.createChunk(chunks.getUsableChunks());
+        } else if (!needsChunk && !creator.hasWorkInFlight()) {
+            group.getCreationLimiter().release(this);
         }
     }
 
@@ -402,7 +387,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     private void closeFile() {
         phase = Phase.CLOSING;
-        creator.stop();
+        stopCreating();
         if (reserveResult != null) {
             reserveResult.complete(null);
         }
@@ -416,9 +401,14 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
                         this::fail);
     }
 
+    private void stopCreating() {
+        creator.stop();
+        group.getCreationLimiter().release(this);
+    }
+
     private void endStream() {
         phase = Phase.ENDED;
-        creator.stop();
+        stopCreating();
         chunks.retireAllChunks();
         group.removeWriter(this);
     }

@@ -37,11 +37,6 @@ final class ReservePolicy {
         return Math.max(MIN_RESERVE_COUNT, countChunks((long) (bytesPerNano * RESERVE_NANOS)));
     }
 
-    /** Returns whether one chunk lasts the stream for many seconds. */
-    boolean isRateLow() {
-        return getReserveCount() == MIN_RESERVE_COUNT;
-    }
-
     /** Returns how many chunks hold {@code byteCount}, up to the bound of the reserve. */
     int countChunks(long byteCount) {
         return byteCount <= 0 ? 0 : (int) Math.min(MAX_RESERVE_COUNT, (byteCount - 1) / chunkSizeBytes + 1);

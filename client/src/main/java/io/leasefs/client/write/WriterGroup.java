@@ -32,6 +32,7 @@ public final class WriterGroup {
     private final AdaptiveTimeout acknowledgementTimeout = new AdaptiveTimeout(Duration.ofMillis(200));
     private final AdaptiveTimeout createTimeout = new AdaptiveTimeout(Duration.ofMillis(400));
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
+    private final CreationLimiter creationLimiter;
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
 
     /** Creates a group that runs {@code exhaustionHandler}, on any thread, when a writer waits for {@code budget}. */
@@ -44,6 +45,7 @@ public final class WriterGroup {
             Duration flushTimeout,
             Runnable exhaustionHandler) {
         this.loop = loop;
+        this.creationLimiter = new CreationLimiter(loop.getEventLoop());
         this.metadata = metadata;
         this.budget = budget;
         this.suspects = suspects;
@@ -110,6 +112,10 @@ public final class WriterGroup {
 
     MemoryBudget getBudget() {
         return budget;
+    }
+
+    CreationLimiter getCreationLimiter() {
+        return creationLimiter;
     }
 
     SuspectList getSuspects() {

@@ -13,6 +13,7 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.FileLease;
@@ -82,8 +83,15 @@ public final class FileEditor {
         return createGrant(startEpoch(file, new Lease(sessionId, ImmutableList.of(), null)));
     }
 
-    void addChunk(long sessionId, AddChunk request) throws LeaseFsException {
+    void addChunks(long sessionId, AddChunks request) throws LeaseFsException {
         FileInode file = getOwnFile(sessionId, request.getLease());
+        for (AddChunk chunk : request.getChunksList()) {
+            file = addChunk(file, chunk);
+        }
+        namespace.putFile(file);
+    }
+
+    private static FileInode addChunk(FileInode file, AddChunk request) throws LeaseFsException {
         checkEdit(
                 request.getChunkIndex() == file.chunkCount(),
                 "chunk_index is %d, expected %d",
@@ -103,10 +111,10 @@ public final class FileEditor {
                 Protocols.REPLICA_COUNT);
         ImmutableList<AddChunk> openChunks = ImmutableList.<AddChunk>builder()
                 .addAll(file.getOpenChunks())
-                .add(request.toBuilder().clearLease().build())
+                .add(request)
                 .build();
-        namespace.putFile(file.withLease(
-                file.epoch(), file.chunkCount() + 1, getLease(file).withOpenChunks(openChunks)));
+        return file.withLease(
+                file.epoch(), file.chunkCount() + 1, getLease(file).withOpenChunks(openChunks));
     }
 
     void sealChunks(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {

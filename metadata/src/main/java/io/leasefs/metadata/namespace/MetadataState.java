@@ -208,7 +208,7 @@ public final class MetadataState {
                         FilePath.parse(request.getDelete().getPath()),
                         request.getDelete().getRecursive(),
                         timeMillis);
-            case ADD_CHUNK -> fileEditor.addChunk(sessionId, request.getAddChunk());
+            case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
             case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
             case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);
             case ABANDON -> fileEditor.abandonLease(sessionId, request.getAbandon());

@@ -35,7 +35,7 @@ final class EditValidator {
                 List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
             case DELETE -> List.of(request.getDelete().getPath());
             case RECOVER_PATH -> List.of(request.getRecoverPath());
-            case ADD_CHUNK, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
+            case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
         };

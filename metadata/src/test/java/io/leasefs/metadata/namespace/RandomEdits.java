@@ -5,6 +5,7 @@ import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
@@ -54,11 +55,12 @@ public final class RandomEdits {
                                 .setName("chunk-" + random.nextInt(3)));
             case 5, 6, 7 -> driver.createEdit(request.setSealChunks(seals));
             default ->
-                driver.createEdit(request.setAddChunk(AddChunk.newBuilder()
+                driver.createEdit(request.setAddChunks(AddChunks.newBuilder()
                         .setLease(seals.getLease())
-                        .setChunkIndex((int) perturbValue(file.chunkCount()))
-                        .setPipelineId(perturbValue(7))
-                        .addAllMemberStorageIds(List.of(1L, 2L, perturbValue(3)))));
+                        .addChunks(AddChunk.newBuilder()
+                                .setChunkIndex((int) perturbValue(file.chunkCount()))
+                                .setPipelineId(perturbValue(7))
+                                .addAllMemberStorageIds(List.of(1L, 2L, perturbValue(3))))));
         };
     }
 

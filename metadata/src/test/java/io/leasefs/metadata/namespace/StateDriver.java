@@ -7,6 +7,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
@@ -82,11 +83,12 @@ public final class StateDriver {
 
     public MetadataResponse addChunk(FileLease lease, int chunkIndex) throws IOException {
         return applyRequest(EditRequest.newBuilder()
-                .setAddChunk(AddChunk.newBuilder()
+                .setAddChunks(AddChunks.newBuilder()
                         .setLease(lease)
-                        .setChunkIndex(chunkIndex)
-                        .setPipelineId(chunkIndex + 100L)
-                        .addAllMemberStorageIds(List.of(1L, 2L, 3L))));
+                        .addChunks(AddChunk.newBuilder()
+                                .setChunkIndex(chunkIndex)
+                                .setPipelineId(chunkIndex + 100L)
+                                .addAllMemberStorageIds(List.of(1L, 2L, 3L)))));
     }
 
     public MetadataResponse sealChunks(FileLease lease, long flushPoint, ChunkSeal... seals) throws IOException {

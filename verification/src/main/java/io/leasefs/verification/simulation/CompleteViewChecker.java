@@ -57,8 +57,11 @@ final class CompleteViewChecker {
         SimulatedLogGroup logGroup = cluster.getLogGroup();
         logGroup.observeElections(_ -> requiredStorageIdsByTerm.put(logGroup.getTerm(), listLiveStorageIds()));
         cluster.observeEdits((edit, response) -> {
-            if (edit.getClientEdit().hasAddChunk() && !response.hasFailure()) {
-                loggedPipelineIds.add(edit.getClientEdit().getAddChunk().getPipelineId());
+            if (edit.getClientEdit().hasAddChunks() && !response.hasFailure()) {
+                edit.getClientEdit()
+                        .getAddChunks()
+                        .getChunksList()
+                        .forEach(chunk -> loggedPipelineIds.add(chunk.getPipelineId()));
             }
             Set<Long> requiredIds = requiredStorageIdsByTerm.get(logGroup.getTerm());
             if (requiredIds != null && !edit.hasClientEdit()) {

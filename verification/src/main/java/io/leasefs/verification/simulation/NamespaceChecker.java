@@ -158,7 +158,7 @@ final class NamespaceChecker {
 
     private void attributeRequest(SimulatedHost host, EditRequest request) {
         boolean isSentByWriter =
-                request.hasAddChunk() || request.hasSealChunks() || request.hasClose() || request.hasAbandon();
+                request.hasAddChunks() || request.hasSealChunks() || request.hasClose() || request.hasAbandon();
         if (isSentByWriter || !sentRequests.add(RequestKey.fromRequest(request))) {
             return;
         }

@@ -128,7 +128,7 @@ final class NamespaceModel {
             case DELETE -> paths.deletePath(request.getDelete());
             case CREATE -> createFile(request, grant);
             case APPEND_PATH -> appendFile(request, grant);
-            case ADD_CHUNK -> checkLease(request.getAddChunk().getLease());
+            case ADD_CHUNKS -> checkLease(request.getAddChunks().getLease());
             case SEAL_CHUNKS -> checkLease(request.getSealChunks().getLease());
             case CLOSE -> closeFile(request.getClose());
             case RECOVER_PATH -> {

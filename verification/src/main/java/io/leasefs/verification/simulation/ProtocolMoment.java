@@ -43,7 +43,7 @@ enum ProtocolMoment {
             case REPLICA_VIEW -> matchMessage(PipelineResponse.class, PipelineResponse::hasReplicaView);
             case READ -> matchMessage(ReadRequest.class, _ -> true);
             case ADD_CHUNK ->
-                matchMessage(MetadataRequest.class, request -> request.getEdit().hasAddChunk());
+                matchMessage(MetadataRequest.class, request -> request.getEdit().hasAddChunks());
             case SEAL_OR_CLOSE ->
                 matchMessage(
                         MetadataRequest.class,

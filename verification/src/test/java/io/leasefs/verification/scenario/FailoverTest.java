@@ -13,6 +13,7 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
@@ -266,11 +267,12 @@ class FailoverTest extends ScenarioFixture {
             for (int chunkIndex = 0; chunkIndex < chunksPerFile; chunkIndex++) {
                 var _ = sendEdit(
                         connection,
-                        header.setAddChunk(AddChunk.newBuilder()
+                        header.setAddChunks(AddChunks.newBuilder()
                                 .setLease(lease)
-                                .setChunkIndex(chunkIndex)
-                                .setPipelineId(1)
-                                .addAllMemberStorageIds(memberIds)));
+                                .addChunks(AddChunk.newBuilder()
+                                        .setChunkIndex(chunkIndex)
+                                        .setPipelineId(1)
+                                        .addAllMemberStorageIds(memberIds))));
                 close.addSealsBuilder()
                         .setChunkIndex(chunkIndex)
                         .setStartOffset(chunkIndex)

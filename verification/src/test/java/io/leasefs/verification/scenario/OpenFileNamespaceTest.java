@@ -49,11 +49,11 @@ class OpenFileNamespaceTest extends ScenarioFixture {
     void allocationInFlightFailsAfterDelete(String deletedPath) throws IOException {
         Recording recording = startRecording(1000);
         client.getStatus("/");
-        MessageRule heldAllocation = network.holdMessages(matchEdit(EditRequest::hasAddChunk));
+        MessageRule heldAllocation = network.holdMessages(matchEdit(EditRequest::hasAddChunks));
         recording.flushBytes(CHUNK_BYTES);
         waitForMatch(heldAllocation);
         List<MetadataResponse> lateEdits =
-                recordEdits(edit -> edit.getClientEdit().hasAddChunk());
+                recordEdits(edit -> edit.getClientEdit().hasAddChunks());
 
         cluster.waitForResult(client.getAsyncClient().deletePath(deletedPath, true));
         heldAllocation.removeRule();

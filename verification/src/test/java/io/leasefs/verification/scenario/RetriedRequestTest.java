@@ -27,7 +27,7 @@ class RetriedRequestTest extends ScenarioFixture {
     void retriedAllocationAddsOneChunkAndRetriedCloseSucceeds(boolean hasFailover) throws IOException {
         Recording recording = createRecording(PATH);
         List<MetadataResponse> allocations =
-                recordEdits(edit -> edit.getClientEdit().hasAddChunk());
+                recordEdits(edit -> edit.getClientEdit().hasAddChunks());
         List<MetadataResponse> closes = recordEdits(edit -> edit.getClientEdit().hasClose());
         recording.writeBytes(1000);
         CompletableFuture<Long> close = recording.startClose();

@@ -1,0 +1,45 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds the writers of one loop that create reserved chunks at the same time. A roll-over or a failed server makes
+ * thousands of writers need new ones at once, and creating them all at once would delay flushes. Confined to the loop.
+ */
+final class CreationLimiter {
+    private static final int MAX_ADMITTED_COUNT = 24;
+
+    private final EventLoop loop;
+    private final Set<ChunkWriter> admittedWriters = new HashSet<>();
+    private final Set<ChunkWriter> waitingWriters = new LinkedHashSet<>();
+
+    CreationLimiter(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns whether {@code writer} may create chunks. If not, it is admitted and advanced later. */
+    boolean tryAdmit(ChunkWriter writer) {
+        if (admittedWriters.size() < MAX_ADMITTED_COUNT) {
+            admittedWriters.add(writer);
+        } else if (!admittedWriters.contains(writer)) {
+            waitingWriters.add(writer);
+        }
+        return admittedWriters.contains(writer);
+    }
+
+    /** Ends the admission or the wait of {@code writer}, if it has one. */
+    void release(ChunkWriter writer) {
+        waitingWriters.remove(writer);
+        if (admittedWriters.remove(writer) && !waitingWriters.isEmpty()) {
+            Iterator<ChunkWriter> writers = waitingWriters.iterator();
+            ChunkWriter nextWriter = writers.next();
+            writers.remove();
+            admittedWriters.add(nextWriter);
+            loop.execute(nextWriter::onCreatorIdle);
+        }
+    }
+}
