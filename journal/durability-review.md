@@ -17,6 +17,9 @@ fix. An overload exhausts descriptors on all members of a pipeline together, so 
 | both stores, EMFILE for 5 s | the disk left service until a restart | it stays |
 | file store, EIO at open | the unreadable replica counted as current for good | it is corrupt, and repaired |
 
+After the fix, three real chunk servers ran for 14 s under `prlimit --nofile=10` during a `cat`. The bytes were right,
+and `fsck` then found three current replicas.
+
 EMFILE in a directory sync still fails the replicas that waited for it. They become stale and remain sources of copies.
 
 The roll-back fault of the black-box test missed a disabled vote gate; see [black-box-runs.md](black-box-runs.md).
@@ -62,5 +65,8 @@ directory. It found nothing. By reading, these are sound: `WriteBuffer`'s hand-o
 a block while its fetch completes; the arrays that `ExtentMap`, `PacketIndex` and `SealedExtents` share between versions;
 report slices against retired slots; the reference counts from the receive buffer to the disk; and the transport's order
 of the last messages and the close.
+
+The `sendfile` path was only read: it sends unverified packets that may pass the sealed end, and the client verifies
+them and cuts them at the chunk's extent.
 
 No worker reads the namespace, so `InodeTable` lost its concurrent map.
