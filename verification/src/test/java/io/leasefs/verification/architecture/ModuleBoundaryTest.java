@@ -32,7 +32,7 @@ class ModuleBoundaryTest {
                     "protocol\\.(transport|config)",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|MetadataNode)",
-                    "chunkserver\\.(ChunkServerNode|disk\\.LocalDisk|disk\\.MappedFiles|disk\\.DirectoryLock)")
+                    "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
             + ")([.$].*)?");
 
     private static final JavaClasses PROTOCOL_LOGIC = PRODUCT_CLASSES.that(DescribedPredicate.describe(
