@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The connection to one metadata server, opened on demand, and what that server last said about itself. */
 final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+    private static final long PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
 
     interface Listener {
         void onPingResponse(MetadataPeer peer, MetadataResponse response);
@@ -36,6 +37,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private String lastRefusal = "";
     private boolean hasResponded;
     private long pingCallId;
+    private long lastPingNanos;
     private long silenceStartNanos;
     private boolean hasNewResponse;
 
@@ -53,21 +55,25 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         connection.send(request);
     }
 
-    /** Sends a ping unless one is pending, and closes a connection on which a ping stays unanswered. */
+    /**
+     * Sends a ping unless one was just sent, and closes a connection on which pings stay unanswered. An unanswered ping
+     * is repeated, because a host that has lost power resets the connection only when more bytes reach it.
+     */
     void sendPing(long callId, long nowNanos) {
         if (pingCallId == 0 || hasNewResponse) {
             silenceStartNanos = nowNanos;
             hasNewResponse = false;
         }
-        if (pingCallId == 0) {
-            pingCallId = callId;
-            send(MetadataRequest.newBuilder()
-                    .setCallId(callId)
-                    .setPing(Empty.getDefaultInstance())
-                    .build());
-        } else if (nowNanos - silenceStartNanos > SILENCE_TIMEOUT.toNanos()) {
+        if (nowNanos - silenceStartNanos > SILENCE_TIMEOUT.toNanos()) {
             onClose(LeaseFsException.createFailure(
                     ErrorCode.TIMEOUT, "no response for %d s", SILENCE_TIMEOUT.toSeconds()));
+        } else if (pingCallId == 0 || nowNanos - lastPingNanos >= PING_REPEAT_NANOS) {
+            pingCallId = pingCallId == 0 ? callId : pingCallId;
+            lastPingNanos = nowNanos;
+            send(MetadataRequest.newBuilder()
+                    .setCallId(pingCallId)
+                    .setPing(Empty.getDefaultInstance())
+                    .build());
         }
     }
 

@@ -57,6 +57,21 @@ class MetadataAccessTest extends SimulatedClientFixture {
     }
 
     @Test
+    void findsLeaderPromptlyAfterPowerLossSwallowedItsPings() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+        CompletableFuture<Void> edit = client.createDirectory("/second", false);
+        cluster.runFor(Duration.ofMillis(400));
+
+        cluster.getMetadataServers().forEach(SimulatedNode::cutPower);
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.waitForLeader();
+
+        cluster.waitUntil(edit::isDone, Duration.ofMillis(1500));
+        assertThat(edit).isCompleted();
+    }
+
+    @Test
     void editThatFindsNoLeaderTimesOutAndNamesAddresses() throws IOException {
         cluster.waitForResult(client.createDirectory("/first", false));
         cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
