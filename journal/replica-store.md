@@ -32,7 +32,7 @@ journaling file systems give and POSIX does not promise.
   on this one replica.
 - **A full disk is not a failure.** All three members can fill at once, and must stay continuous and sealable.
 - **The server verifies what it serves.** That rules out `sendfile`, but damage is reported by the first read, without a
-  round trip through a client and the leader. Its cost is not measured yet.
+  round trip through a client and the leader. Cached reads have since stopped doing so: see `read-path.md`.
 - **Sealed replicas are in a `ConcurrentSkipListMap`**, so that reads need no hop to the write loop and slices have a
   cursor. Sorted pages of primitives would take about a quarter of the memory; 37 MB per 24 TB server does not justify them.
 - **One directory per disk**, because subdirectories would split the group commit.

@@ -96,10 +96,15 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // System.exit would block after a signal, while record's shutdown hook waits for this thread's exit status.
+        Runtime.getRuntime().halt(runCommand(arguments));
+    }
+
+    /** Returns the exit status. */
+    static int runCommand(String... arguments) {
         var commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        // System.exit would block after a signal, while record's shutdown hook waits for this thread's exit status.
-        Runtime.getRuntime().halt(CommandLines.executeCommand(commandLine, arguments));
+        return CommandLines.executeCommand(commandLine, arguments);
     }
 
     /** Picocli reflects on every subcommand that is added, so a command line that starts with one gets only it. */
