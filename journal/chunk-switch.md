@@ -51,3 +51,35 @@ killed, and 28 ms with the leader killed.
 
 Sending a late packet to two pipelines at once would hide the timeout completely, but doubles the load exactly when the
 cluster is slow. The 200 ms floor has not been tuned on real disks.
+
+## Silence and lateness, after the baseline
+
+On real processes the baseline stalled some of 500 feeds for 4.4 s when a server was paused after another had been
+killed and restarted. The debug log of a similar run showed timeouts growing from 200 to 700 ms within a second of the
+pause. Two causes were found by reading; the 4.4 s itself was not reproduced under the debug log.
+
+- A creation that timed out, or a probe without a clear result, made all three members suspects. The leader avoids
+  suspects above all else, so with six servers every reserve of a writer then landed on the other three, and one paused
+  server was in all of them. Now only a server that stands out is a suspect, and a timed-out creation is avoided by
+  that writer's next attempt alone.
+- One adaptive timeout served two purposes. The switches themselves raised the latency, and so the timeout of the
+  writers that had yet to switch. Now silence is separate: a waiting writer has the connection pinged, and a server
+  that sends nothing at all for 120 ms is left, even for the last reserve. An overloaded server keeps sending. The
+  measurement is per connection, so the writers after the first switch at their first 40 ms tick.
+
+Probing every late pipeline sooner was rejected on paper: under overload it adds three queries to every flush.
+
+With both, one run on the loaded machine (500 feeds, a kill and then a pause) went from 802 to 485 ms; the quiet figures
+are in `docs/performance.md`.
+
+## Creating chunks
+
+A creation waits for a sync on three servers and then for one in the log, so one at a time bounds a stream at a chunk
+per two sync latencies. Up to eight now overlap.
+
+- Logging them with one edit each failed in the simulator: after a failover a retry overtook its predecessor and was
+  refused. One edit now adds all chunks that are ready.
+- Overlapping also tripled the resends of a stream whose every packet is damaged (225 in a minute), so after a failure
+  the attempts run one at a time again.
+- Opening 5,000 files within a second held other flushes for up to 700 ms. A random delay before replacements covered
+  failures only. It was replaced by a bound of 24 creating writers per loop, which a writer without any chunk bypasses.

@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedClient;
+import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,13 +60,15 @@ class MetadataAccessTest extends SimulatedClientFixture {
     @Test
     void findsLeaderPromptlyAfterPowerLossSwallowedItsPings() throws IOException {
         cluster.waitForResult(client.createDirectory("/first", false));
+        SimulatedMetadataServer leader = cluster.waitForLeader();
         cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
         CompletableFuture<Void> edit = client.createDirectory("/second", false);
         cluster.runFor(Duration.ofMillis(400));
 
         cluster.getMetadataServers().forEach(SimulatedNode::cutPower);
         cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
-        cluster.waitForLeader();
+        cluster.runFor(Duration.ofMillis(20));
+        cluster.getLogGroup().electMember(leader.getLogMember());
 
         cluster.waitUntil(edit::isDone, Duration.ofMillis(1500));
         assertThat(edit).isCompleted();

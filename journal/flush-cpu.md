@@ -1,0 +1,44 @@
+# CPU per flush
+
+## Roofline
+
+A 32 KiB flush is received and checksummed three times, forwarded twice and copied into three aligned buffers: eight
+copies and three CRCs, about 30 µs if they run from cache. It needs three device writes and three syncs, unless it
+shares them. Everything else is system calls and wake-ups, which are expensive in a virtual machine.
+
+## Measurements
+
+5,000 feeds of 32 KiB/s on 6 chunk servers and 16 vCPUs, sampled for 10 s per thread from `/proc`. One run each, while
+other work kept the machine's load average at 45 to 70, so compare the rows only with each other. The figures are cores,
+summed over the six servers.
+
+| change | loop threads | disk threads | syncs/s | p50 wait |
+|---|---|---|---|---|
+| shared log, a batch whenever the disk is free | 2.2 to 2.4 | 1.5 | 2,500 to 3,700 | 4.5 ms |
+| batches spaced by up to 10 ms (kept) | 2.0 | 0.47 | 600 | 12 ms |
+| and the loop sleeps 1.5 ms before each poll (rejected) | 1.5 | 0.47 | 560 | 22 ms |
+
+A profile of the first row had 28% of its samples in context switches and wake-ups, and under 2% in copies.
+
+- **Spacing** saves a third of the CPU and five sixths of the syncs, and with them the padding and inode writes: 560
+  became 505 MB/s on the device for 492 MB/s of packets. The interval grows with the number of streams, because a fixed
+  one would cut a single synchronous writer to 100 flushes per second.
+- **Sleeping in the loop** (a Netty `SelectStrategy` that parks before it blocks) cut the wake-ups from 11,200 to 2,700
+  per second, and a fifth of the remaining CPU. But a flush crosses six hops, and every stream would pay, fast ones too.
+  It was a five-line experiment and was not committed.
+- Preallocating or recycling segments would save the inode write of each batch. At 100 batches per second it was not
+  worth the stale pages that direct writes could then leave in the cache.
+
+## The roll-over
+
+When 5,000 feeds closed their files within a second, the others waited up to 880 ms. Each close causes nine seals and
+six deletions, which ran on the packets' loop as they arrived.
+
+| change | worst wait at a roll-over or mass close |
+|---|---|
+| none | 750 to 880 ms |
+| seals, deletions and copies get 0.2 ms of the loop per 4 ms; reports are batched for 10 ms | 600 ms |
+| and the JIT compiler emits no uncommon traps | 135 to 380 ms; 76 ms at the second roll-over of a run |
+
+The difference between a first and a second roll-over suggests that most of what remains is code that has never run. The
+same holds for the first fault, which is why the launcher disables uncommon traps for the nodes and the load generator.
