@@ -52,3 +52,11 @@ in each of two runs; CPU times are from the second run and leave out its first f
 A stream uses one loop, so these costs cap it near 1.1 GB/s for writes and 2 GB/s for reads. The loop is the limit for a
 single reader; spreading its blocks over several loops has not been tried. The write loop's time includes the copies of
 writes that were pushed back.
+
+## Repeating a ping
+
+Two simulator seeds expired a live client's session while one ping to the restarted leader stayed unanswered. The first
+diagnosis was a half-open connection, and the client began to repeat unanswered pings. That diagnosis was wrong: no
+test of it failed without the change, and the trace showed a fault sequence holding back the connection's reset, which
+was an error in the simulator. The change stays, because real TCP does not retransmit a ping that a host acknowledged
+before it lost power. The simulated network does not model that case, so the test only counts the pings.

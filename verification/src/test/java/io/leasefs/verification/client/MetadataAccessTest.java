@@ -58,20 +58,23 @@ class MetadataAccessTest extends SimulatedClientFixture {
     }
 
     @Test
-    void findsLeaderPromptlyAfterPowerLossSwallowedItsPings() throws IOException {
+    void repeatsUnansweredPingSoThatRestartedHostResetsTheConnection() throws IOException {
         cluster.waitForResult(client.createDirectory("/first", false));
         SimulatedMetadataServer leader = cluster.waitForLeader();
         cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
-        CompletableFuture<Void> edit = client.createDirectory("/second", false);
-        cluster.runFor(Duration.ofMillis(400));
+        int[] pingCount = {0};
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.destination().equals(leader.getHost())
+                    && envelope.message() instanceof MetadataRequest request
+                    && request.hasPing()) {
+                pingCount[0]++;
+            }
+        });
 
-        cluster.getMetadataServers().forEach(SimulatedNode::cutPower);
-        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
-        cluster.runFor(Duration.ofMillis(20));
-        cluster.getLogGroup().electMember(leader.getLogMember());
+        client.createDirectory("/second", false);
+        cluster.runFor(Duration.ofSeconds(3));
 
-        cluster.waitUntil(edit::isDone, Duration.ofMillis(1500));
-        assertThat(edit).isCompleted();
+        assertThat(pingCount[0]).isBetween(3, 7);
     }
 
     @Test
