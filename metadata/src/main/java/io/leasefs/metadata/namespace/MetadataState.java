@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * member reaches the same state. An edit whose preconditions fail yields a failure and never an exception.
  */
 public final class MetadataState {
-    public static final int LOG_FORMAT_VERSION = 1;
+    public static final int LOG_FORMAT_VERSION = 2;
 
     private static final MetadataResponse SUCCESS = MetadataResponse.getDefaultInstance();
     private static final MetadataResponse EMPTY_EDIT_RESULT = createResponse(EditResult.newBuilder());

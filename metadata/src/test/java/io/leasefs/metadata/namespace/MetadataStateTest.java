@@ -7,9 +7,9 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import java.io.IOException;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataStateTest {
     static LongStream listSeeds() {
@@ -52,12 +52,13 @@ class MetadataStateTest {
         }
     }
 
-    @Test
-    void refusesEntryOfLaterFormatVersion() {
-        LogEntry entry = LogEntry.newBuilder().setFormatVersion(2).build();
+    @ParameterizedTest
+    @ValueSource(ints = {1, MetadataState.LOG_FORMAT_VERSION + 1})
+    void refusesEntryOfAnotherFormatVersion(int version) {
+        LogEntry entry = LogEntry.newBuilder().setFormatVersion(version).build();
 
         assertThatThrownBy(() -> MetadataState.createEmpty().applyEntry(1, entry))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version " + version);
     }
 }
