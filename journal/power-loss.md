@@ -1,0 +1,79 @@
+# Power loss and partitions on separate machines
+
+## Problem
+
+A killed process keeps the page cache, so the local fault test cannot find a missing sync. This check was made from the
+promises and the manuals, without a part in writing the servers.
+
+## Method
+
+Four clusters ran at once on separate virtual machines (AMD EPYC, ext4, a round trip of about 2 ms), under the same faults.
+
+| Cluster | Store | Metadata servers |
+|---|---|---|
+| log3 | log | 3 |
+| file3 | file | 3 |
+| cached3 | log, in a scratch build whose `createUncachedFile` returns the cached file | 3 |
+| log5 | log | 5 |
+
+Each has a 1-core machine per metadata server, four 2-core machines that each are one failure domain of two chunk
+servers, and a 4-core client machine. Settings: 1 MiB chunks, 25 s leases, a dead server timeout of 8 s, a partition hold
+of 20 s, and `image.threshold=256KiB`, with which a log held only its last 1000 to 2000 entries.
+
+The load is `fault-test load --clients 4` followed by `verify`; `bench feeds` with 50 feeds of five 16 KiB flushes per
+second, 4 followers and two roll-overs; and repeated 25 s runs of 8 feeds of 1 MiB/s, whose deleted files keep space
+reclamation busy. `fsck` of the whole namespace ends each run. The data directories were kept from run 1 to run 5.
+
+The power loss is emulated: it kills the processes without closing their connections, and drops the file system's
+unsynced writes. Most restarts came 1.5 to 3 s later. It is weaker than a real one in three ways. It never drops `O_DIRECT`
+writes, so **only cached3 tests the log store's syncs**. Any sync saves all creates and renames, so a missing
+directory sync goes unnoticed. No 4 KiB block is torn.
+
+## Runs
+
+Power losses are counted as all chunk servers / all metadata servers / all servers / one domain. The figures are for
+log3, file3, cached3 and log5.
+
+| Run | Commit | Faults | Operations, thousands | Worst flush, s | Result |
+|---|---|---|---|---|---|
+| 1 | `3c06e1d` | 3/3/4/0 in 270 s | 58, 40, 44, 26 | 11, 14, 11, 15 | passed |
+| 2 | `dbe6cd3` | 1/1/2/3 and 14 partitions in 315 s | 80, 79, 71, 64 | 19, 21, 19, 19 | passed |
+| 3 | `5882ad9` | 5/2/3/0 in 115 s, some during start-up | 11, 14, 13, 9 | 30, 23, 22, 25 | passed |
+| 4 | `d239bc4` | 7/7/5/0 at random times in 350 s | 39, 47, 47, 28 | 17, 12, 12, 23 | passed |
+| 5 | `f4164ba` | 3/3/3/3 and 14 partitions in 400 s | 87, 95, 97, 81 | 18, 18, 19, 18 | **`fsck` failed**; histories and feeds passed |
+| 6 | `f4164ba`, new directories | the first 8 faults of run 4, in 150 s | 14, 15, 14, 11 | 27, 39, 39, 23 | passed |
+
+Passed means no violation, no failed stream, every feed byte right, a clean `fsck`, and no node that exited or logged
+an error. The partitions isolate each metadata server in turn, in both directions and in one, which includes the
+leader; one domain; the clients from the metadata servers, in both directions and in one; and the metadata servers
+from the chunk servers in one direction. Five of the 14 overlap a power loss.
+
+### Run 5: a format changed without its version
+
+`fsck` found 65 to 145 missing chunks in each cluster, all in files of run 4, which had been clean when it ended. Files were
+stuck in recovery, and reading them failed with a malformed `LIST_CHUNKS` response. Between the two runs `ff92066` had
+renumbered the fields of `AddChunk`, which log entries and images store, and had left both versions at 1. The new servers
+replayed the old log without an error, and lost the chunks that it added. Run 6, the same commit on new directories, was clean.
+
+Both formats now have version 2, so such a directory is refused. That change has unit and process tests, and was not run
+on these machines. Nothing yet makes a test fail when a stored message changes without its version.
+
+## The test can fail
+
+A fifth cluster ran scratch builds that omit syncs.
+
+| Run | Omitted | Result |
+|---|---|---|
+| 1 | every file sync of a chunk server | too coarse: the servers refused to start, with a damaged state file or no checkpoint |
+| 2 | the sync of a log batch, with cached writes | 1076 chunks missing, and feeds failed their read-back. 76 of the 116 files verified were unreadable, which is `NOT_RECOVERED`; the verification was stopped there, at 5 s per lost file |
+| 3 | the sync of a replica file's append | 169 violations, among them `ACKNOWLEDGED_BYTES_LOST`, `LENGTH_NOT_LINEARIZABLE` and `PREFIX_MISMATCH` |
+| 4 | the sync of the metadata log | all three logs were lost, and the vote gate elected no leader. The verification was stopped |
+
+## Open observations
+
+- At `f4164ba` writers recovered more slowly. The same first power loss of all chunk servers cost file3 about 10 s in
+  run 6 and 6 s in run 4, and so later outages began before the backlog had cleared. The cause was not isolated.
+- After a power loss of all servers with one of three metadata servers, or two of five, cut off, flushes resumed only
+  after the partition healed. That is the vote gate's documented cost, and gives the worst waits of runs 2 and 5.
+- A leader that was cut off in one direction logged the metadata loss warning ("Not serving") seven times, each time less than a
+  second before it stepped down. A chunk server had seen the new leader's index. Nothing was lost.
