@@ -36,7 +36,8 @@ final class LoadCommand extends Subcommand {
         loadOptions.recordHistory(
                 historyFile,
                 new ClientFactory(loadClientConfig()),
-                faultCommands.stream().map(LoadCommand::createFault).toList());
+                faultCommands.stream().map(LoadCommand::createFault).toList(),
+                /* minimumSuccessCount= */ 0);
     }
 
     private static Fault createFault(String command) {

@@ -79,7 +79,8 @@ final class LocalCommand extends HistoryCommand {
         loadOptions.recordHistory(
                 historyFile,
                 clientFactory,
-                faultTypes.stream().map(faults::createFault).toList());
+                faultTypes.stream().map(faults::createFault).toList(),
+                minimumSuccessCount);
         recordFinalState(clientFactory, RECOVERY_TIMEOUT);
         checkHistory();
         faults.checkAllRunning();
