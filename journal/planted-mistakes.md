@@ -3,8 +3,8 @@
 ## Problem
 
 A simulator that passes says little until it is shown to fail. The abstract model of the protocol broke under ten known mistakes, and
-the simulator's author had planted them once in a scratch copy ([simulator.md](simulator.md)). That check could not be repeated, and
-it left out storage, terms, images and the lease clock. This one was made by someone who had not written the simulator.
+they had been planted once in a temporary copy of the simulator ([simulator.md](simulator.md)). That check could not be repeated, and
+it left out storage, terms, images and the lease clock. This one was designed independently of the simulator.
 
 ## How mistakes are kept
 
