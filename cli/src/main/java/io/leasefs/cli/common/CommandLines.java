@@ -6,6 +6,7 @@ import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
@@ -48,7 +49,7 @@ public final class CommandLines {
 
     private static int handleUsageError(ParameterException error) {
         CommandLine command = error.getCommandLine();
-        System.err.println("leasefs: " + error.getMessage());
+        System.err.println("leasefs: " + describeUsageError(error));
         if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
             command.usage(System.err);
         } else {
@@ -56,6 +57,22 @@ public final class CommandLines {
                     "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
         }
         return ExitCode.USAGE;
+    }
+
+    /** Picocli reports an invalid element of a list of paths as an unmatched argument, without the reason. */
+    private static @Nullable String describeUsageError(ParameterException error) {
+        boolean takesPathList = error.getCommandLine().getCommandSpec().positionalParameters().stream()
+                .anyMatch(parameter -> parameter.isMultiValue() && parameter.auxiliaryTypes()[0] == FilePath.class);
+        if (takesPathList && error instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption()) {
+            try {
+                for (String argument : unmatched.getUnmatched()) {
+                    FilePath.parse(argument);
+                }
+            } catch (LeaseFsException pathError) {
+                return pathError.getMessage();
+            }
+        }
+        return error.getMessage();
     }
 
     private static int handleFailure(Exception error) {

@@ -14,6 +14,7 @@ import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -114,9 +115,9 @@ public final class ServerMonitor {
     }
 
     public void describeServers(ClusterStatus.Builder status) {
-        for (ChunkServerRecord server : registrations.getServers()) {
-            status.getStorageBuilder().addServers(describeServer(server));
-        }
+        registrations.getServers().stream()
+                .sorted(Comparator.comparing(ChunkServerRecord::getName))
+                .forEach(server -> status.getStorageBuilder().addServers(describeServer(server)));
         List<String> awaitedNames =
                 absentServers.stream().map(ChunkServerRecord::getName).toList();
         status.getStorageBuilder().setIsViewComplete(isViewComplete);

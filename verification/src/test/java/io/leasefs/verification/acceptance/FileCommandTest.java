@@ -4,7 +4,6 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.client.FileStatus;
 import java.io.File;
 import java.io.IOException;
@@ -36,10 +35,7 @@ class FileCommandTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT
-                .withMetadataServerCount(1)
-                .withChunkServerCount(3)
-                .withChunkSizeBytes(1 << 20));
+        cluster = TestCluster.startCluster(TestCluster.MINIMAL_SETTINGS);
         commands = cluster.commands();
         cluster.writeFile("/sample", CONTENT, LENGTH);
     }
@@ -153,6 +149,7 @@ class FileCommandTest {
         assertThat(runForLines("stat", "/tree")).anyMatch(line -> line.matches("type +directory"));
         assertThat(runForLines("fsck", "/tree")).containsExactly("2 files, 2 chunks, 0 under-replicated, 0 missing");
         assertThat(runForLines("df")).hasSize(5).last().asString().matches("total +[1-9]\\d+ +\\d+ +[1-9]\\d+");
+        assertThat(runForLines("df").subList(1, 4)).isSorted();
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.leasefs.verification.acceptance;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,10 +20,7 @@ class RecordCommandTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT
-                .withMetadataServerCount(1)
-                .withChunkServerCount(3)
-                .withChunkSizeBytes(1 << 20));
+        cluster = TestCluster.startCluster(TestCluster.MINIMAL_SETTINGS);
         commands = cluster.commands();
     }
 

@@ -21,6 +21,12 @@ public record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunne
     static final ClusterSettings ACCEPTANCE_SETTINGS =
             ClusterSettings.DEFAULT.withChunkSizeBytes(4 << 20).withLeaseTimeout(Duration.ofSeconds(10));
 
+    /** One metadata server, three chunk servers and 1 MiB chunks. */
+    static final ClusterSettings MINIMAL_SETTINGS = ClusterSettings.DEFAULT
+            .withMetadataServerCount(1)
+            .withChunkServerCount(3)
+            .withChunkSizeBytes(1 << 20);
+
     public static TestCluster startCluster(ClusterSettings settings) throws IOException {
         LocalCluster nodes = LocalCluster.startTemporary(settings);
         return new TestCluster(

@@ -37,6 +37,8 @@ class UsageTest {
         "recrod, record",
         "cat, PATH",
         "cat relative, does not start with /",
+        "ls relative, does not start with /",
+        "rm /a relative, does not start with /",
         "mv /a /b/../c, ..",
         "ls --bogus, --bogus",
         "record /a --flush-bytes=1 --flush-interval=1s, mutually exclusive",
