@@ -176,18 +176,6 @@ public record ClientConfig(
                 ioThreadCount);
     }
 
-    public ClientConfig withIoThreadCount(int threadCount) {
-        return new ClientConfig(
-                clusterId,
-                metadataAddresses,
-                operationTimeout,
-                flushTimeout,
-                streamBufferBytes,
-                clientBufferBytes,
-                readAheadBytes,
-                threadCount);
-    }
-
     private static void checkSetting(boolean isValid, String key, String requirement) {
         checkArgument(isValid, "setting \"%s\" %s", key, requirement);
     }

@@ -157,9 +157,9 @@ final class FaultSchedule {
         }
         FileInode file = scheduler.drawElement(involvedFiles.isEmpty() ? openFiles : involvedFiles);
         AddChunk chunk = file.getOpenChunks().getFirst();
-        var victims = new ArrayList<SimulatedNode>(cluster.getMembers(chunk));
-        cluster.findLeaseHolder(file).ifPresent(victims::add);
-        victims.stream().filter(_ -> scheduler.drawChance(0.75)).forEach(this::injectRandomFault);
+        var targetNodes = new ArrayList<SimulatedNode>(cluster.getMembers(chunk));
+        cluster.findLeaseHolder(file).ifPresent(targetNodes::add);
+        targetNodes.stream().filter(_ -> scheduler.drawChance(0.75)).forEach(this::injectRandomFault);
     }
 
     private void injectRandomFault(SimulatedNode node) {

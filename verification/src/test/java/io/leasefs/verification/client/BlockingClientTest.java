@@ -64,6 +64,24 @@ class BlockingClientTest {
     }
 
     @Test
+    void asynchronousCallsTakeEffectInCallOrder() throws Exception {
+        LeaseFsOutputStream output = client.createFile("/ordered");
+
+        var firstWrite = output.writeAsync(ByteBuffer.wrap(generateBytes(0, 1000)));
+        var flushedLength = output.flushAsync();
+        var secondWrite = output.writeAsync(ByteBuffer.wrap(generateBytes(1000, 500)));
+        var closedLength = output.closeAsync();
+
+        assertThat(flushedLength.get()).isEqualTo(1000);
+        assertThat(closedLength.get()).isEqualTo(1500);
+        assertThat(firstWrite).isCompleted();
+        assertThat(secondWrite).isCompleted();
+        try (LeaseFsInputStream input = client.openFile("/ordered")) {
+            assertThat(input.readAllBytes()).isEqualTo(generateBytes(0, 1500));
+        }
+    }
+
+    @Test
     void streamsRoundTripLargeFile() throws IOException {
         byte[] expectedBytes = generateBytes(0, 40_000_001);
         try (LeaseFsOutputStream output = client.createFile("/large")) {
