@@ -36,3 +36,9 @@ now measures again after it has spent about a sixteenth of it. The gain was not 
 
 `FullFileSystemTest` fills a tmpfs to its last block, for both stores, with and without the metadata servers on it.
 Recovery, delete and a new recording work with no restart.
+
+The test first waited passively for `cluster_full` after the recorder's no-space error. On two overloaded cores, with the
+log store on a shared file system, the alert appeared and then cleared for good: three servers again reported space for a
+chunk, probably after compaction (the cluster was gone before it could be inspected). The alert was right and the test's
+assumption was not, so the test now writes small files while the alert is absent. A cluster that refuses writes without
+raising the alert still fails it.

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,8 @@ final class FullFileSystemTest {
     private static final int SERVER_CAPACITY_MIB = 64;
     private static final int FLUSHED_BYTES = 100_000;
     private static final int FILE_BYTES = 12 << 20;
+    /** Three replicas of this size fit in the space of one chunk. */
+    private static final int SMALL_FILE_BYTES = 256 << 10;
 
     private final List<Path> mountPoints = new ArrayList<>();
     private HealingFixture fixture;
@@ -56,7 +59,7 @@ final class FullFileSystemTest {
         }
 
         long acknowledgedLength = recordUntilFull("/old/last");
-        fixture.waitForAlert("cluster_full");
+        consumeSpaceUntilAlert();
         for (Path mountPoint : mountPoints) {
             fillFileSystem(mountPoint);
         }
@@ -110,6 +113,22 @@ final class FullFileSystemTest {
         CommandResult result = recorder.waitForExit();
         result.assertFailure("space");
         return recorder.getAcknowledgedLengths().getLast();
+    }
+
+    /** The servers may reclaim space after a no-space error, which correctly clears the alert until it is used. */
+    private void consumeSpaceUntilAlert() throws Exception {
+        var fileCount = new AtomicInteger();
+        waitUntil("admin status prints cluster_full", () -> {
+            if (fixture.getStatus().get("alerts").findValuesAsText("kind").contains("cluster_full")) {
+                return true;
+            }
+            CommandResult result =
+                    fixture.putFile("/old/small-" + fileCount.getAndIncrement(), CONTENT, SMALL_FILE_BYTES);
+            if (result.exitCode() != 0) {
+                result.assertFailure("space");
+            }
+            return false;
+        });
     }
 
     /** Takes the servers' reserves, as another program on the same file system would. */
