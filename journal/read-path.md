@@ -1,0 +1,95 @@
+# The read path
+
+## Problem
+
+Cached reads should reach twice the throughput of tuned HDFS. `bench streams` showed 0.7 times HDFS with 16 streams, and the
+servers used 9 cores for 5 GB/s. Every request went from a read loop to a disk thread and back, and opened the file.
+
+## Roofline
+
+| per byte | before | now | HDFS |
+|---|---|---|---|
+| server copies | 2 (`pread`, socket write) | 0 | 0 |
+| server checksum passes | 1 | 0 | 0 |
+| client copies, checksum passes | 2, 1 | 2, 1 | 2, 1 |
+| server system calls per request | `open`, `pread` per extent, `close`, `writev` | `write`, and `mincore` and `sendfile` per extent | |
+| server thread hops per request | 2 | 0 | 0 |
+
+A C program that only sends a cached 1 GiB file over loopback and discards it, in 1 s runs on the same 16 cores, with
+1 MiB calls (two runs with BBR, one with Reno):
+
+| GB/s, 1 / 16 connections | BBR | Reno |
+|---|---|---|
+| `pread` and `write` | 1.0-1.2 / 10-20 | 1.3 / 11.5 |
+| `write` from a mapping | 1.3-2.3 / 16-27 | 2.4 / 15.8 |
+| `sendfile` | 1.1-1.3 / 12-15 | 2.6 / 15.5 |
+
+So twice HDFS (14 to 17 GB/s) is about what bare loopback TCP gave on this machine at the time, before any checksum.
+The benchmark's own check runs at 49 GB/s per thread.
+
+## Measurements
+
+16 of 32 vCPUs of an AMD EPYC guest, 6 chunk servers, 8 MiB chunks, the log store. The other 16 ran builds, and the
+hypervisor stole about one core on average. The runs are short and the servers were still compiling, so only ratios
+mean much. `bench streams --modes read --streams 16,1 --warm-up 8s --duration 4s`, alternately:
+
+| GB/s | 16 streams | 1 stream | server cores, 16 streams |
+|---|---|---|---|
+| before | 5.1, 5.3, 4.6 | 1.20, 1.01, 1.04 | 8.8-9.2 |
+| cached ranges sent from the read loop | 7.5, 6.9, 7.6 | 1.31, 1.23, 1.13 | 6.8-7.0 |
+| and Reno on loopback (kept) | 10.7, 10.8, 13.7 | 1.60, 1.67, 2.22 | 6.5 |
+| tuned HDFS | 7.0, 7.3, 6.7 | 1.10, 1.07, 1.24 | 6.2-7.2 |
+
+The third runs of the last two rows had little steal. The ratio is 1.5 with steal, and 1.8 to 2.05 without. The file
+store reached 17.9 and 2.49 in one run without steal. Cold reads of the log store reached 0.93 and 0.41 in one short run.
+
+One earlier run of the final design and one of HDFS happened to have no steal: 15.5 and 2.8 GB/s against 8.5 and 1.4,
+and 50,400 and 2,900 random 4 KiB reads per second (16 threads and 1) against 18,700 and 1,900. With steal, random reads
+reached 14,100-15,900 and 950-1,530 against 7,300 and 740 for one run of HDFS. The old code reached 19,500 and 1,130 in one
+run with little steal, so no gain in random reads is proven; their server CPU fell from 0.32 to 0.07-0.22 ms per read.
+
+## Decisions
+
+- **Only cached, sealed ranges skip the disk thread.** The loop asks `mincore` through a read-only mapping that it never
+  touches, which needs no native code of ours. A miss, an index that is not cached, an open replica, a corrupt one and a
+  copy between servers take the old path, which verifies.
+- **A mismatch in an unverified response repeats the request as a verified one.** Reporting it to the leader instead
+  would fail the whole response, so a range whose three replicas are damaged in different packets would be unreadable.
+  With the repeat, the server finds the damage as before, and serves the intact prefix.
+- **Reno on loopback.** This kernel defaults to BBR, which paces with timers, and those are expensive in a guest. Only
+  connections to a loopback address change, so **this gain does not exist between machines**. HDFS ran with BBR, and
+  would probably gain from the same setting system-wide; that was not measured. Without it the ratio is about 1.
+- **Below 96 KiB the mapped bytes are written rather than sent with `sendfile`**, so that a 4 KiB read, or a replica in
+  32 KiB extents, is one system call. The threshold was reasoned, not tuned.
+
+## What failed or was not kept
+
+- **Writing from the mapping, without `sendfile`,** needed no change to the transport, and won in the C program. In the
+  product its profile was led by the copy and by zeroing socket pages. Single runs under heavy steal gave 6.1-8.2 GB/s,
+  and one of `sendfile` in the same series 7.9, so the own gain of `sendfile` over it is not established.
+- **A mapping per request** gave 2.2 GB/s on 16 connections in the C program. Mappings are therefore cached.
+- **`SO_RCVLOWAT` set to the rest of a frame**, to save wake-ups: 10.8 and 12.9 GB/s against 10.9 and 12.0. Dropped.
+- **Less read-ahead**, to stay in the CPU cache: 11.2 GB/s with 3 MiB against 10.9 and 12.0 with 8 MiB. Unchanged.
+- **`io.threads=16`**: 13.5 and 12.7 GB/s against 10.9 and 12.0. The default stays 8, because each thread has its own
+  connection to every server.
+
+## Readers beside feeds
+
+500 feeds of 32 KiB/s with 50 followers, 10 s each, one run each on one cluster:
+
+| Zipf readers, 1 MiB | flush p50 / p99 / worst ms | acknowledged to seen, p99 ms |
+|---|---|---|
+| none | 7.3 / 15 / 22 | 7.9 |
+| 2.1 GB/s, open loop | 8.8 / 28 / 44 | 10.9 |
+| 5.9 GB/s, closed loop | 9.0 / 26 / 65 | 14.0 |
+
+With a chunk server paused for 4 s under 2,000 reads/s of 128 KiB, p99 was 3.3 ms and the worst read took 61 ms, which is
+the hedge timeout of 50 ms.
+
+## Limits
+
+- A page may be evicted between `mincore` and the send, and sending may submit read-ahead. Either can hold a read loop
+  for one disk access. Flushes use another loop.
+- The log store writes with direct I/O, so the first read of each replica is cold, and so is every read of a follower.
+- A 4 KiB read transfers and checks a whole packet of up to 64 KiB.
+- One stream is received and checked on one client thread.
