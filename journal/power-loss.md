@@ -2,8 +2,8 @@
 
 ## Problem
 
-A killed process keeps the page cache, so the local fault test cannot find a missing sync. This check was made from the
-promises and the manuals, without a part in writing the servers.
+A killed process keeps the page cache, so the local fault test cannot find a missing sync. This check was designed from the
+guarantees and the manuals, independently of the servers' code.
 
 ## Method
 

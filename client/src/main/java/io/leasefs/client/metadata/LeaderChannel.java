@@ -148,7 +148,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
     }
 
-    /** One wrong address must not fail calls that the other servers would serve, so those get a moment to respond. */
+    /** One wrong address must not fail calls that the other servers would serve, so those get time to respond. */
     private void failRejectedCalls() {
         boolean haveAllFailed = peers.values().stream().allMatch(MetadataPeer::hasFailed);
         for (MetadataCall call : List.copyOf(calls)) {

@@ -49,7 +49,7 @@ final class ChunkReconciler {
     private final CopyScheduler copies;
     private final Runnable onCopyEnd;
     private final Object2IntOpenHashMap<ChunkId> unknownCountsByChunk = new Object2IntOpenHashMap<>();
-    private final Set<ChunkId> condemnedChunkIds = new HashSet<>();
+    private final Set<ChunkId> deletableUnknownChunkIds = new HashSet<>();
     private long unknownReplicaCount;
 
     ChunkReconciler(
@@ -72,8 +72,8 @@ final class ChunkReconciler {
     }
 
     /** Lets the chunks that have unknown replicas now lose those of earlier generations. */
-    void condemnUnknownReplicas() {
-        condemnedChunkIds.addAll(unknownCountsByChunk.keySet());
+    void scheduleUnknownReplicaDeletion() {
+        deletableUnknownChunkIds.addAll(unknownCountsByChunk.keySet());
     }
 
     /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
@@ -103,7 +103,7 @@ final class ChunkReconciler {
             removeUnmatchedReplicas(chunkId, file, replicas.trackedReplicas());
         }
         countUnknownReplicas(chunkId, unknownReplicas);
-        if (condemnedChunkIds.contains(chunkId)) {
+        if (deletableUnknownChunkIds.contains(chunkId)) {
             removeUnknownReplicas(chunkId, unknownReplicas);
         }
     }
@@ -116,7 +116,7 @@ final class ChunkReconciler {
                 .toList();
         obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
         if (obsoleteReplicas.isEmpty()) {
-            condemnedChunkIds.remove(chunkId);
+            deletableUnknownChunkIds.remove(chunkId);
         }
     }
 

@@ -133,7 +133,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
         }
-        reconciler.condemnUnknownReplicas();
+        reconciler.scheduleUnknownReplicaDeletion();
     }
 
     public void describeRepair(ClusterStatus.Builder status) {

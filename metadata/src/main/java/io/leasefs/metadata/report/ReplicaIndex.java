@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every reported replica, on followers as on the leader. Sealed replicas that match the log are in the {@link
  * LocationTable}; the few others are {@link TrackedReplica tracked} as reported. Nothing is judged on arrival, so a
- * report that is older or newer than the applied log condemns no replica.
+ * report that is older or newer than the applied log causes no deletion.
  */
 public final class ReplicaIndex {
     /** Beyond this many tracked replicas, further sealed ones are only counted. Beyond twice as many, none fits. */

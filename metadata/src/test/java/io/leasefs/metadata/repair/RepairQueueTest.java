@@ -31,7 +31,7 @@ class RepairQueueTest {
     }
 
     @Test
-    void countsOverflowAndAsksForRefillOnceThereIsRoom() {
+    void countsOverflowAndAsksForRefillOnceBelowCapacity() {
         queue.putChunk(FIRST, 2, 0);
         queue.putChunk(SECOND, 2, 0);
 

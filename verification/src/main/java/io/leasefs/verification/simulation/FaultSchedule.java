@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link ProtocolMoment}, at the
+ * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link FaultTrigger}, at the
  * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences}
  * or {@link ControlPlaneFaultSequences}.
  */
@@ -19,8 +19,8 @@ final class FaultSchedule {
     private final FaultSequences sequences;
     private final List<FaultKind> kinds;
     private final boolean usesSequences;
-    private final List<ProtocolMoment> moments;
-    private final List<ProtocolMoment> armedMoments = new ArrayList<>();
+    private final List<FaultTrigger> triggers;
+    private final List<FaultTrigger> armedTriggers = new ArrayList<>();
     private final long meanGapNanos;
     private final long maxDurationNanos;
     private final boolean sparesClients;
@@ -32,13 +32,13 @@ final class FaultSchedule {
         sequences = new FaultSequences(cluster, injector);
         usesSequences = scheduler.drawChance(0.25);
         kinds = drawSubset(FaultKind.values(), scheduler.drawElement(List.of(0.1, 0.25, 0.5, 1.0)));
-        moments = drawSubset(ProtocolMoment.values(), 0.4);
+        triggers = drawSubset(FaultTrigger.values(), 0.4);
         meanGapNanos = scheduler.drawLogUniform(200_000_000, 4_000_000_000L);
         maxDurationNanos = scheduler.drawLogUniform(1_000_000_000, 30_000_000_000L);
         sparesClients = scheduler.drawChance(0.25);
         scheduler.writeTrace(
                 "faults %s at %s, every %d ms, for up to %d ms",
-                kinds, moments, meanGapNanos / 1_000_000, maxDurationNanos / 1_000_000);
+                kinds, triggers, meanGapNanos / 1_000_000, maxDurationNanos / 1_000_000);
         cluster.getNetwork().observeSends(this::observeSend);
     }
 
@@ -66,7 +66,7 @@ final class FaultSchedule {
 
     void endFaults() {
 
-        armedMoments.clear();
+        armedTriggers.clear();
         if (scheduler.drawChance(0.2)) {
             injector.destroyServer(scheduler.drawElement(cluster.getChunkServers()));
         }
@@ -93,8 +93,8 @@ final class FaultSchedule {
             cluster.getServers().stream().filter(_ -> scheduler.drawChance(0.3)).forEach(injector::takeSnapshot);
         }
         int choice = scheduler.getRandom().nextInt(10);
-        if (choice < 4 && !moments.isEmpty()) {
-            armedMoments.add(scheduler.drawElement(moments));
+        if (choice < 4 && !triggers.isEmpty()) {
+            armedTriggers.add(scheduler.drawElement(triggers));
         } else if (choice == 4 && kinds.contains(FaultKind.POWER_LOSS)) {
             injector.injectAtDiskOperation(
                     scheduler.drawChance(0.7) ? FaultKind.POWER_LOSS : FaultKind.CRASH,
@@ -115,9 +115,9 @@ final class FaultSchedule {
     }
 
     private void observeSend(Envelope envelope) {
-        for (int index = 0; index < armedMoments.size(); index++) {
-            if (armedMoments.get(index).matchesMessage(envelope) && scheduler.drawChance(0.4)) {
-                scheduler.writeTrace("MOMENT %s: %s", armedMoments.remove(index), envelope);
+        for (int index = 0; index < armedTriggers.size(); index++) {
+            if (armedTriggers.get(index).matchesMessage(envelope) && scheduler.drawChance(0.4)) {
+                scheduler.writeTrace("TRIGGER %s: %s", armedTriggers.remove(index), envelope);
                 // The message is either still in transit, or its receiver has just begun to act on it.
                 long delayNanos = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(50_000, 5_000_000);
                 injector.scheduleWhileActive(delayNanos, () -> injectAimedFault(envelope));

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A lack of file descriptors condemns no replica and no disk. Any other failure to open stored bytes is damage. */
+/** A lack of file descriptors fails no replica and no disk. Any other failure to open stored bytes is damage. */
 @ParameterizedClass
 @EnumSource(StoreType.class)
 final class OpenFailureTest {

@@ -173,7 +173,7 @@ class DiskFailureTest extends ScenarioFixture {
     }
 
     @Test
-    void scrubberFindsColdDamageButCondemnsNoGrowingReplica() throws IOException {
+    void scrubberFindsColdDamageButReportsNoGrowingReplica() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
                 SETTINGS, ClusterOptions.DEFAULT.chunkServerSettings().withScrubPeriod(Duration.ofSeconds(1))));
         Recording coldFile = writeFile("/cold", 1000);

@@ -43,7 +43,7 @@ class ReportRaceTest extends ScenarioFixture {
     }
 
     @Test
-    void reportOfOpenChunkThatArrivesAfterCloseCondemnsNoReplica() throws IOException {
+    void reportOfOpenChunkThatArrivesAfterCloseDeletesNoReplica() throws IOException {
         Recording recording = startRecording(1000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         SimulatedMetadataServer leader = cluster.waitForLeader();

@@ -48,7 +48,7 @@ class RepairTest extends StorageFixture {
     }
 
     @Test
-    void holdsOffAfterManyServersVanishUntilOperatorDeclaresThemDead() throws IOException {
+    void delaysRepairAfterManyServersDisconnectUntilOperatorDeclaresThemDead() throws IOException {
         writeFile(PATH, 1000);
         List<SimulatedChunkServer> holders = listFirstChunkHolders();
         holders.getFirst().crashProcess();

@@ -12,7 +12,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 
 /** The messages at which a fault is most likely to expose a mistake, and which a fault at a random time rarely hits. */
-enum ProtocolMoment {
+enum FaultTrigger {
     CREATE_REPLICA,
     REPLICA_CREATED,
     APPEND,
