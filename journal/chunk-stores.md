@@ -1,5 +1,31 @@
 # Chunk stores: one file per replica, or one shared log per disk
 
+## Problem and design
+
+With a file per replica, 9,000 feeds on six servers need 27,000 syncs per second, and the test disk did 6,000 to 11,000.
+On a hard disk each sync is several seeks. A shared log makes any number of flushes one write and one sync, but it must
+give space back, and it scatters a replica.
+
+- **A journal in front of the files** was ruled out by an earlier microbenchmark: it writes every byte twice (0.8 against
+  1.9 GB/s).
+- **Punching holes** would free space at once and copy nothing. It needs a native call, frees nothing for flushes under
+  8 KiB, and fragments the file system's extents. Not built.
+- **Moving whole replicas** out of a sparse segment needs no index rewrite, but with thousands of replicas per segment
+  nothing is freed until nearly all live data has moved, which a full disk cannot do. Not built.
+- **Moving only the extents in the sparse segments** was chosen. Its temporary space is bounded. Only released bytes count
+  as dead, not padding; otherwise the output of a compaction of tiny files would qualify for the next one, forever.
+- The log presents a replica as one virtual file, so both stores share the packet parser, the index and the replica states.
+- A seal and a move take two batches. In one, a power loss could keep the record and tear the bytes that it refers to, on
+  all three servers at once.
+- The first version could not fence on a completely full disk, which the shared test suite showed. Hence the spare segment.
+
+## Decision
+
+The log is the default. The flush wait matters most, and on the customer's shape its p99 is a third of the file store's,
+and a twentieth or less during repair. It loses on cold reads of small flushes, on random deletions and on restart time,
+so the file store stays as an option. Two changes would remove most of that, and are not built: verifying open replicas
+after the server listens, and rewriting a sealed replica with many small extents contiguously while the disk is idle.
+
 ## Measurements on disks capped to hard-disk figures
 
 ### Method

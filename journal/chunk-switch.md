@@ -83,3 +83,6 @@ per two sync latencies. Up to eight now overlap.
   the attempts run one at a time again.
 - Opening 5,000 files within a second held other flushes for up to 700 ms. A random delay before replacements covered
   failures only. It was replaced by a bound of 24 creating writers per loop, which a writer without any chunk bypasses.
+- On separate machines, flushes resumed about 10 s after a power loss of all chunk servers, against 6 s before these
+  changes. The suspected cause is that cold servers look silent, so attempts were abandoned again and again. An attempt
+  now gets its full timeout after three such failures. The cause was not isolated, and the gain is not measured.

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCreator {
     private static final int MAX_ATTEMPT_COUNT = 8;
+    private static final int MAX_ABANDONED_COUNT = 3;
 
     interface Listener {
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
@@ -59,6 +60,7 @@ final class ChunkCreator {
     private int nextChunkIndex;
     private long lastAttemptNumber;
     private int timeoutCount;
+    private int abandonedCount;
     private boolean isBackingOff;
     private EventLoop.@Nullable Timer delay;
     private @Nullable CompletableFuture<MetadataResponse> allocation;
@@ -118,14 +120,21 @@ final class ChunkCreator {
         }
     }
 
-    /** Fails the first attempt that waits for a silent or a suspected server now, rather than at its own timeout. */
+    /**
+     * Fails the first attempt that waits for a silent or a suspected server now, rather than at its own timeout. After
+     * repeated failures every server may be slow, as after a restart of all, so attempts get their full time.
+     */
     void abandonLateAttempt(SwitchPolicy switchPolicy) {
+        if (timeoutCount + abandonedCount >= MAX_ABANDONED_COUNT) {
+            return;
+        }
         for (Attempt attempt : attempts) {
             if (!attempt.isCreated) {
                 List<ServerEndpoint> members = attempt.chunk.getMembers();
                 List<ServerEndpoint> silentMembers = switchPolicy.findSilentMembers(members);
                 group.getSuspects().recordDelay(silentMembers);
                 if (!silentMembers.isEmpty() || group.getSuspects().getScore(members) > attempt.initialScore) {
+                    abandonedCount++;
                     failAttempt(attempt, attempt.createTimeoutError());
                     return;
                 }
@@ -247,6 +256,7 @@ final class ChunkCreator {
                 isCreated = true;
                 deadline.cancel();
                 timeoutCount = 0;
+                abandonedCount = 0;
                 group.getCreateTimeout().recordLatency(loop.getNanoTime() - startNanos);
                 group.getSuspects().recordResponse(chunk.getMembers());
                 logCreatedChunks();
