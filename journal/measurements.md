@@ -1,0 +1,89 @@
+# Measurements
+
+The raw results behind `docs/performance.md`, which defines machines Q and L. `wait` is p50/p99/worst in ms, `cpu` is
+server + client ms per flush, and a row of numbers is each second's worst wait in ms.
+
+- Short runs misled: Q's disk takes 2 GB/s for 12 to 30 GB and then about 500 MB/s. 300 feeds of 1 MiB/s ran at 20 ms for
+  14 s and then fell behind, on both systems. HDFS was overloaded at 2,000 feeds of 32 KiB/s (p99 5.0 s in a 15 s run).
+- The load generator closed all files during the last measured second, which delayed other flushes by 0.3 to 1.1 s. It
+  now closes them afterwards. The baseline's generator had the same change in the 32 KiB runs.
+- Fault runs without prefill hid the 4 s and 8 s stalls. The guess is that feeds at a chunk boundary are the ones that wait.
+- Time ran out for the third HDFS run at 1,500 feeds, and for repeats of the baseline and of the runs on L.
+
+## Machine Q, d7619a0, in run order
+
+```
+LeaseFS small:9000 wait=36.7/7688.2/9986.0 cpu=0.324+0.153 chunks=3.007
+LeaseFS read 16: 13077 MB/s, 1: 2284 MB/s
+HDFS read 16: 15880 MB/s, 1: 1824 MB/s
+LeaseFS faults wait=4.4/716.8/8106.0 cpu=3.346+0.329 chunks=14.108
+13 16 30 26 20 17 11 15 15 9 9 11 13 11 13 15 8 8 10 10 9 10 9 9 9 8 11 10 10 8 9 7 8 28 8 12 7 7 7 14 20 12 10 7 11 8 8 10 7 11 27 12 12 79 12 11 10 28 11 13 11 16 30 18 10 4358 3375 2376 1376 381 16 10 14 11 60 13 10 11 10 23 22 9 8 9 13 15 9 34 4194 4162 3162 2163 1171 171 10 10 10 11 9 8126 7832 6849 5865 4882 3867 2884 1884 885 9 8
+HDFS faults wait=2.5/13090.8/18087.9 cpu=4.720+0.619
+29 27 377 32 37 36 30 46 42 41 32 31 31 36 3621 2621 1802 807 38 51 43 28 33 30 35 32 26 31 28 34 4358 3359 2687 1688 688 33 36 35 35 34 34 32 35 32 34 35 33 34 33 32 29 39 36 2867 2032 1049 62 58 34 28 32 36 38 35 105 17170 18088 17170 16122 15139 14090 13107 12124 11141 10158 9110 8126 7111 6128 5145 4129 3129 2130 1130 127 28 27 27
+LeaseFS small:4000 wait=10.0/13.3/27.5 cpu=0.458+0.142
+HDFS small:1500 wait=2.9/415.0/1269.8 cpu=1.699+0.506
+baseline faults wait=1.7/214.0/4235.3 cpu=3.769+0.421
+LeaseFS faults wait=4.5/303.1/7946.2 cpu=3.634+0.366 chunks=13.446
+HDFS faults wait=2.6/13180.9/17137.7 cpu=4.745+0.673
+LeaseFS small:4000 wait=10.3/229.5/563.7 cpu=0.468+0.145
+HDFS small:1500 wait=2.6/6.9/21.1 cpu=1.476+0.471
+baseline small:1500 wait=1.7/5.3/39.7 cpu=1.383+0.191
+LeaseFS faults wait=4.5/248.2/7884.8 cpu=3.589+0.349 chunks=13.378
+HDFS faults wait=2.9/13140.0/17170.4 cpu=5.266+0.751
+LeaseFS small:4000 wait=11.0/37.8/75.1 cpu=0.454+0.140
+```
+
+## Machine L
+
+```
+d7619a0 Measure both cached read rows on one cluster
+# 06:14:02 load 82.26 free 72G roll-over-ahead:500
+LeaseFS roll-over-ahead:500 passed wait=7.4/63.5/330.8 cpu=9.122+1.046 MiB=2746 chunks=22.508 no-fault=331 kill-leader=78 pause-leader=142 kill-chunk-server=186 pause-chunk-server=213
+22 16 13 19 18 14 332 78 40 19 22 19 20 21 14 14 22 78 49 31 20 26 26 22 16 14 16 24 26 36 22 12 15 14 21 15 15 17 142 62 57 23 21 36 23 29 93 55 16 186 214 15 28 22 36 62 31 12 11 13
+# 06:17:23 load 80.04 free 72G roll-over-inline:500
+LeaseFS roll-over-inline:500 passed wait=7.1/859.6/1155.1 cpu=8.710+0.924 MiB=2805 chunks=19.002 no-fault=446 kill-leader=1155 pause-leader=1130 kill-chunk-server=239 pause-chunk-server=310
+18 21 19 15 19 16 446 58 25 24 17 16 17 13 13 15 15 1155 170 26 32 22 26 22 14 18 14 15 1130 170 17 17 14 17 22 15 13 11 119 240 35 19 27 24 15 18 117 29 13 42 311 75 21 45 17 28 26 16 13 18
+# 06:20:55 load 70.84 free 72G dense-faults:2800
+LeaseFS dense-faults:2800 passed wait=11.5/252.3/352.0 cpu=1.598+0.299 MiB=3571 chunks=9.720 kill-leader=56 lose-leader-host=21 pause-leader=225 kill-chunk-server=314 pause-chunk-server=313 cut-off-chunk-server=266 stall-disk=352
+19 56 38 39 34 17 17 22 18 15 21 19 21 20 20 15 14 20 22 19 23 225 315 134 48 61 33 34 36 62 78 185 313 45 27 22 34 30 33 23 26 266 169 38 33 17 42 18 17 16 24 303 352 58 24 30 32 32 23 28
+# 06:24:01 load 54.77 free 72G roll-over-ahead:2800
+LeaseFS roll-over-ahead:2800 passed wait=16.1/174.3/597.0 cpu=2.002+0.348 MiB=3902 chunks=21.508 no-fault=347 kill-leader=146 pause-leader=378 kill-chunk-server=597 pause-chunk-server=597
+33 28 23 34 27 23 348 145 65 69 36 35 38 30 37 30 35 146 91 62 129 62 57 33 20 31 27 31 62 53 77 79 74 61 54 44 36 40 379 524 100 69 154 163 82 131 98 272 216 598 258 102 112 80 60 69 83 68 53 43
+# 06:25:59 load 59.23 free 75G readers:500
+LeaseFS readers:500 passed wait=4.5/7.4/29.2 cpu=6.150+3.097 MiB=3065 chunks=5.722 follow=1.8/3.4/7.1 randomx16=1048MB/s,1000/s,1.8/3.5/19.2
+11 9 22 17 17 8 7 9 7 7 29 10 7 10 9 9 8 10 9 6 9 6 6 7 7 9 13 10 8 11 10 9 12 11 11 10 8 8 11 11 7 8 9 8 10 16 10 9 10 11 12 8 11 12 10 10 9 9 8 9
+# 06:27:36 load 34.35 free 75G overload:500
+LeaseFS overload:500 passed wait=5.9/7114.8/7598.1 cpu=3.364+0.566 MiB=2078 chunks=3.000 limit-disks=7598
+10 9 10 12 12 10 9 7 11 9 207 1114 1606 2228 2720 3310 4014 4522 5210 5439 6029 6717 7143 7602 6914 5964 5014 4047 3080 2130 1163 199 16 13 12 9 8 11 10 10 12 11 11 10 12 11 14 11 8 8 10 7 13 10 10 12 9 11 13 16
+# 06:29:06 load 33.58 free 75G write-1
+LeaseFS write-1 passed writex1=265MB/s,2024/s,0.0/13.8/277.8
+# 06:30:28 load 44.38 free 74G HDFS write-1
+HDFS write-1 passed writex1=109MB/s,835/s,0.2/29.7/103.5
+# 06:32:10 load 35.84 free 62G write-16
+LeaseFS write-16 passed writex16=346MB/s,2640/s,0.0/167.2/1243.1
+# 06:33:32 load 44.84 free 74G HDFS write-16
+HDFS write-16 passed writex16=373MB/s,2846/s,0.1/191.2/576.5
+# 06:35:16 load 60.15 free 74G disk
+1 x 32k for 3 s: 51 MB/s, 1570 syncs/s
+6 x 32k for 3 s: 232 MB/s, 7067 syncs/s
+1 x 4m for 3 s: 693 MB/s, 165 syncs/s
+6 x 4m for 60 s: 756 MB/s, 180 syncs/s
+Directly afterwards, when any cache or burst allowance is exhausted:
+6 x 4m for 6 s: 804 MB/s, 192 syncs/s
+# 06:36:44 load 33.08 free 71G roll-over-inline:2800
+LeaseFS roll-over-inline:2800 passed wait=11.7/1188.9/1646.6 cpu=1.918+0.326 MiB=3748 chunks=18.406 no-fault=439 kill-leader=1585 pause-leader=1647 kill-chunk-server=325 pause-chunk-server=391
+23 24 24 31 18 17 440 80 56 34 24 29 23 25 20 18 28 1589 745 62 54 60 34 17 23 19 34 30 1647 696 45 21 42 58 32 15 21 19 191 326 53 28 18 54 32 33 34 98 31 184 391 67 32 29 27 29 23 16 18 19
+# 06:38:40 load 19.35 free 74G --label file-store small:1500
+file-store small:1500 passed wait=2.4/5.7/27.3 cpu=2.394+0.338 MiB=2016 chunks=3.000
+6 12 24 19 10 14 6 5 9 5 4 8 5 4 4 5 5 5 9 4 4 9 4 4 4 14 5 4 5 5 5 6 5 26 13 27 18 18 5 9 5 4 5 4 12 4 7 4 4 5 4 4 4 3 4 5 7 5 6 5
+# 06:40:30 load 12.96 free 74G --label file-store small:2500 -- --drain-timeout 15s
+file-store small:2500 passed wait=3.0/274.7/360.4 cpu=2.021+0.289 MiB=2481 chunks=3.000
+17 6 8 13 6 8 6 9 7 16 14 8 10 6 34 31 30 29 30 7 14 27 30 36 29 25 14 8 9 7 6 6 6 5 7 7 6 6 6 7 12 9 25 31 30 33 29 35 27 32 29 11 31 330 360 12 48 40 36 44
+# 06:42:32 load 16.23 free 74G small:6300 -- --warm-up 5s --drain-timeout 15s
+LeaseFS small:6300 passed wait=11.6/18.1/40.7 cpu=0.468+0.158 MiB=3466 chunks=3.000
+41 31 27 25 17 20 22 20 29 26 22 23 24 24 19 19 21 29 19 22 19 19 29 23 18 38 28 20 27 22 26 26 23 26 18 34 19 20 22 25 22 26 28 25 22 27 27 23 24 22 30 21 20 20 29 33 32 27 19 27
+# 06:44:28 load 13.25 free 74G HDFS follow:500
+HDFS follow:500 passed wait=3.4/9.7/111.2 cpu=8.421+9.695 MiB=4810 chunks=0.000 follow=26.6/92.5/144.9
+65 60 84 77 58 77 54 59 52 46 76 46 104 65 63 75 112 63 59 47 52 74 82 64 63 65 56 58 48 43 57 64 102 62 54 60 64 58 46 60 56 59 71 53 70 83 51 62 39 58 49 52 59 59 66 67 49 49 38 74
+# 06:46:17 load 14.80 free 74G done
+```
