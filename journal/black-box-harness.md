@@ -41,12 +41,3 @@ a forgetful voter loses edits.
 - Prefilling every file to its steady-state offset would write 105 GiB for 9,000 feeds with 8 MiB chunks. Only files
   that reach a boundary during the run are prefilled; the boundary rate is the same.
 - Not tried: a random pool with a per-file XOR instead of one hash per word.
-
-## The success minimum assumed a fast machine
-
-`TOO_FEW_SUCCESSES` failed two of two runs of the suite's three-server case on overloaded cores: restarts took 20 to 30 s,
-the cluster served for only a few seconds in all, and 7 renames were attempted, of which none happened to be valid. The
-check is there to reject a vacuous history, but with a fixed 3 s of load after the last fault it measured speed.
-Lowering the minimum would have accepted such histories. Instead `local` keeps the load running after the last fault,
-for at most a minute, until every type has reached the minimum. The faults, their timing, the seeds and the checks are
-unchanged, and a type that never succeeds still fails the run.

@@ -36,8 +36,7 @@ final class LoadCommand extends Subcommand {
         loadOptions.recordHistory(
                 historyFile,
                 new ClientFactory(loadClientConfig()),
-                faultCommands.stream().map(LoadCommand::createFault).toList(),
-                /* minimumSuccessCount= */ 0);
+                faultCommands.stream().map(LoadCommand::createFault).toList());
     }
 
     private static Fault createFault(String command) {

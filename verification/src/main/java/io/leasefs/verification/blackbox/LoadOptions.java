@@ -2,7 +2,6 @@ package io.leasefs.verification.blackbox;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.leasefs.cli.common.Deadline;
 import io.leasefs.verification.blackbox.fault.Fault;
 import io.leasefs.verification.blackbox.fault.FaultSchedule;
 import io.leasefs.verification.blackbox.history.History;
@@ -20,8 +19,6 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code local} and {@code load} share, and the phase that they describe. */
 final class LoadOptions {
-    private static final Duration MAX_EXTENSION = Duration.ofMinutes(1);
-
     @Option(names = "--seed", paramLabel = "N", description = "Seeds the operations and the faults. Default: 1.")
     int seed = 1;
 
@@ -40,11 +37,8 @@ final class LoadOptions {
         checkArgument(!Files.exists(historyFile), "--history %s exists already", historyFile);
     }
 
-    /**
-     * Runs the load until every fault has been undone, and then for at most {@link #MAX_EXTENSION} until each type of
-     * operation has succeeded {@code minimumSuccessCount} times.
-     */
-    void recordHistory(Path historyFile, ClientFactory clientFactory, List<Fault> faults, int minimumSuccessCount)
+    /** Runs the load until every fault has been undone. */
+    void recordHistory(Path historyFile, ClientFactory clientFactory, List<Fault> faults)
             throws IOException, InterruptedException {
         try (History history = new History(historyFile);
                 Load _ = Load.startLoad(history, clientFactory, clientCount, seed)) {
@@ -53,10 +47,6 @@ final class LoadOptions {
                 history.recordCompletion(invocation, Response.OK);
                 System.err.printf("%8.3f s  %s%n", invocation.invokeNanos() / 1e9, step);
             });
-            var deadline = new Deadline(MAX_EXTENSION);
-            while (!history.hasLoadSuccesses(minimumSuccessCount) && !deadline.hasExpired()) {
-                Deadline.sleepPollInterval();
-            }
         }
     }
 }

@@ -79,8 +79,7 @@ final class LocalCommand extends HistoryCommand {
         loadOptions.recordHistory(
                 historyFile,
                 clientFactory,
-                faultTypes.stream().map(faults::createFault).toList(),
-                minimumSuccessCount);
+                faultTypes.stream().map(faults::createFault).toList());
         recordFinalState(clientFactory, RECOVERY_TIMEOUT);
         checkHistory();
         faults.checkAllRunning();

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import io.leasefs.verification.blackbox.history.Response.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,7 +13,6 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +28,6 @@ public final class History implements AutoCloseable {
 
     private final Writer output;
     private final long originNanos;
-    private final Multiset<OperationType> successCounts = EnumMultiset.create(OperationType.class);
     private long nextId;
 
     /** Opens {@code file}. If it exists, ids and the clock continue after its last operation. */
@@ -81,13 +77,6 @@ public final class History implements AutoCloseable {
                 response));
     }
 
-    /** Returns whether every type of the load has succeeded {@code minimumCount} times since the file was opened. */
-    public synchronized boolean hasLoadSuccesses(int minimumCount) {
-        return Arrays.stream(OperationType.values())
-                .filter(OperationType::isPartOfLoad)
-                .allMatch(type -> successCounts.count(type) >= minimumCount);
-    }
-
     private long getNanoTime() {
         return System.nanoTime() - originNanos;
     }
@@ -98,9 +87,6 @@ public final class History implements AutoCloseable {
             output.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-        if (operation.hasOutcome(Outcome.OK)) {
-            successCounts.add(operation.request().type());
         }
         return operation;
     }

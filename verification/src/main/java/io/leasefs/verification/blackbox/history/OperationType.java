@@ -51,11 +51,6 @@ public enum OperationType {
         return category;
     }
 
-    /** Returns whether the workers issue this type, rather than the fault injector or the final verification. */
-    public boolean isPartOfLoad() {
-        return this != FAULT && this != FINAL_READ && this != FINAL_REPLICATION && this != FINAL_TREE;
-    }
-
     public boolean isNamespaceRead() {
         return this == STAT || this == LIST || this == FINAL_TREE;
     }

@@ -32,24 +32,4 @@ class HistoryTest {
         assertThat(unanswered.hasOutcome(Outcome.UNKNOWN)).isTrue();
         assertThat(answered.precedes(later)).isTrue();
     }
-
-    @Test
-    void countsOnlySuccessesOfTheLoad(@TempDir Path directory) throws IOException {
-        try (History history = new History(directory.resolve("history.jsonl"))) {
-            for (OperationType type : OperationType.values()) {
-                if (type.isPartOfLoad() && type != OperationType.READ) {
-                    history.recordCompletion(history.recordInvocation("a", Request.forScope(type, "/f")), Response.OK);
-                }
-            }
-            history.recordCompletion(
-                    history.recordInvocation("a", REQUEST), Response.ofError(Outcome.REJECTED, "not found"));
-            Operation invocation = history.recordInvocation("a", REQUEST);
-            assertThat(history.hasLoadSuccesses(1)).isFalse();
-
-            history.recordCompletion(invocation, Response.OK);
-
-            assertThat(history.hasLoadSuccesses(1)).isTrue();
-            assertThat(history.hasLoadSuccesses(2)).isFalse();
-        }
-    }
 }
