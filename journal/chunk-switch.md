@@ -86,3 +86,11 @@ per two sync latencies. Up to eight now overlap.
 - On separate machines, flushes resumed about 10 s after a power loss of all chunk servers, against 6 s before these
   changes. The suspected cause is that cold servers look silent, so attempts were abandoned again and again. An attempt
   now gets its full timeout after three such failures. The cause was not isolated, and the gain is not measured.
+
+## The 4 s stall, found
+
+The silence detection did not remove the baseline's stall: with prefilled files it came back in three of three runs. The
+earlier runs had no prefill. A prefill raises a writer's rate estimate, so it holds many reserves, on two alternating
+sets of three servers. A kill breaks one set. The survivors are enough in number, so none is added, and a pause of one of
+their servers leaves no better reserve. A late writer asked for four reserves in all, which it already had. It now asks
+for two more than it had. One run of that sequence then gave 252 ms.

@@ -72,3 +72,14 @@ faults in order, so `FaultSequences` injects those orders with random targets an
   about 0.5 per seed. Some clients now have several writers and a buffer of one batch.
 
 An early acknowledgement loses data only if further faults follow at once, so `AcknowledgementChecker` counts the acknowledging servers on the wire.
+
+## 300,000 seeds
+
+Seeds 1 to 100,000 passed. Of the next 200,000, three failed.
+
+- 251369 and 280296 were an error in the checker. It took a delete on the half-open connection of a wiped server for one
+  to the new server of the same name. It now compares storage ids.
+- 107267 was a stuck repair. A late create followed a deletion within one report interval, so the removal was never
+  reported, and the pending delete excluded the only possible copy target for good. Reporting every removal was tried
+  first, but a report must describe the present state, and `P1-replica-durability` rightly objected. A stale report on
+  the same stream now ends the pending delete. No scripted test covers this yet.

@@ -66,6 +66,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
     private boolean isActiveChunkLate;
+    private int reserveCountWhenLate;
     private boolean isWaiting;
     private boolean isTickScheduled;
 
@@ -290,7 +291,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             requiredCount = Math.max(requiredCount, reservePolicy.getReserveCount() + (activeChunk == null ? 1 : 0));
         }
         if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
-            requiredCount = Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT) + 2;
+            // Every reserve may contain the late server, however many there are.
+            requiredCount =
+                    Math.max(Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT), reserveCountWhenLate) + 2;
         }
         return requiredCount;
     }
@@ -352,6 +355,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             activeChunk.startProbe();
         }
         if (!lateMembers.isEmpty() && (!isActiveChunkLate || group.getSuspects().getScore(lateMembers) == 0)) {
+            reserveCountWhenLate = isActiveChunkLate ? reserveCountWhenLate : chunks.countReservesAfter(-1);
             isActiveChunkLate = true;
             group.getSuspects().recordDelay(lateMembers);
         }

@@ -71,11 +71,20 @@ final class PendingDeletes {
         }
     }
 
+    /**
+     * A late create can follow a deletion so closely that the removal is never reported. Its replica then turns stale.
+     * Only a copy can make a stale replica current, and on the same stream that runs after the delete.
+     */
     void handleReport(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         ServerDeletes deletes = deletesByStorageId.get(stream.getStorageId());
         if (deletes != null) {
             deletes.commands.computeIfPresent(
-                    chunkId, (_, sent) -> state == ReplicaState.REMOVED || sent.isConditional() ? null : sent);
+                    chunkId,
+                    (_, sent) -> state == ReplicaState.REMOVED
+                                    || sent.isConditional()
+                                    || (state == ReplicaState.STALE && sent.stream() == stream)
+                            ? null
+                            : sent);
         }
     }
 

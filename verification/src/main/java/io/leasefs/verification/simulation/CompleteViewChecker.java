@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.ReportMessage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -29,6 +30,7 @@ final class CompleteViewChecker {
     /** What chunk servers, by host name, have delivered to one metadata server process. */
     private static final class DeliveredReports {
         final Map<String, Set<Long>> acceptedTermsByServer = new HashMap<>();
+        final Map<String, Long> storageIdsByServer = new HashMap<>();
         final Set<String> fullyReportedServers = new HashSet<>();
         final Map<ChunkId, Set<String>> holdersByChunk = new HashMap<>();
 
@@ -46,6 +48,7 @@ final class CompleteViewChecker {
     private final Map<SimulatedProcess, DeliveredReports> reportsByProcess = new HashMap<>();
     private final Map<Long, Set<Long>> requiredStorageIdsByTerm = new HashMap<>();
     private final Map<Long, String> namesByStorageId = new HashMap<>();
+    private final Map<Long, Long> storageIdsByConnection = new HashMap<>();
     private final Set<Long> loggedPipelineIds = new HashSet<>();
 
     CompleteViewChecker(SimulatedCluster cluster) {
@@ -70,6 +73,13 @@ final class CompleteViewChecker {
         });
         cluster.getNetwork().observeDeliveries(envelope -> {
             if (envelope.message() instanceof ReportMessage message) {
+                if (message.hasHello()) {
+                    long storageId = message.getHello().getEndpoint().getStorageId();
+                    storageIdsByConnection.put(envelope.connectionId(), storageId);
+                    getReports(envelope.destination())
+                            .storageIdsByServer
+                            .put(envelope.source().getName(), storageId);
+                }
                 recordReport(
                         getReports(envelope.destination()), envelope.source().getName(), message);
             }
@@ -144,7 +154,12 @@ final class CompleteViewChecker {
                 && !file.extents().isEmpty(chunkIndex)
                 && (deletion.getPipelineId() == 0 || loggedPipelineIds.contains(deletion.getPipelineId()))) {
             var otherHolders = new TreeSet<>(reports.getHolders(file.id(), chunkIndex));
-            otherHolders.remove(envelope.destination().getName());
+            // A command on the half-open connection of a wiped server does not reach the server that took its name.
+            String name = envelope.destination().getName();
+            if (Objects.equals(
+                    storageIdsByConnection.get(envelope.connectionId()), reports.storageIdsByServer.get(name))) {
+                otherHolders.remove(name);
+            }
             checkInvariant(
                     otherHolders.size() >= Protocols.REPLICA_COUNT,
                     NAME,

@@ -108,6 +108,36 @@ class WriterTest extends SimulatedClientFixture {
     }
 
     @Test
+    void leavesPausedMemberThatIsInEveryOneOfManyReserves() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        for (int index = 0; index < 3; index++) {
+            cluster.runFor(Duration.ofSeconds(1));
+            writeNext(writer, 60_000);
+            cluster.waitForResult(writer.flush());
+        }
+        for (int index = 0; index < 20; index++) {
+            cluster.runFor(Duration.ofSeconds(1));
+            writeNext(writer, 10);
+            cluster.waitForResult(writer.flush());
+        }
+        // Consecutive pipelines are disjoint, so the reserves that survive this crash all have the active members.
+        var members = cluster.getPipeline(PATH);
+        cluster.getChunkServers().stream()
+                .filter(server -> !members.contains(server))
+                .findFirst()
+                .orElseThrow()
+                .crashProcess();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        members.get(1).pauseProcess();
+        writeNext(writer, 10);
+        var flush = writer.flush();
+
+        cluster.waitUntil(flush::isDone, Duration.ofMillis(500));
+        assertThat(flush).isCompleted();
+    }
+
+    @Test
     void slowClusterCausesFewSwitches() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         cluster.getChunkServers()
