@@ -40,3 +40,9 @@ acknowledged edit, and then for two cold JVMs to elect a leader. The fault now a
 forgetful majority reports a closed gate, and fails if one knows a leader. The same mutant then failed at the first
 injection. The real servers passed with three and with five members, on a wipe, a roll-back and a kill each (1,449 and
 2,619 operations). Nothing was removed or relaxed.
+
+At `50cf647`, seed 7 ran for 60 s with three concurrent faults: 46 faults, 11,338 operations, no violation.
+
+An extension of the load after the last fault, meant for slow cores, was reverted: an independent check found that it
+let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUCCESSES` on two busy cores before it, and
+still needs a replacement that is as strict and does not depend on speed.

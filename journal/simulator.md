@@ -83,3 +83,5 @@ Seeds 1 to 100,000 passed. Of the next 200,000, three failed.
   reported, and the pending delete excluded the only possible copy target for good. Reporting every removal was tried
   first, but a report must describe the present state, and `P1-replica-durability` rightly objected. A stale report on
   the same stream now ends the pending delete. No scripted test covers this yet.
+
+After those fixes, seeds 1 to 100,000 passed again at `50cf647`.
