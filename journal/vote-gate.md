@@ -34,7 +34,22 @@ These came from reasoning about simultaneous starts. `VoteGateTest` has a row fo
 - Treating a torn tail as lost state: a power loss on all members would then need an operator.
 - Keeping the valid prefix of a damaged log: it saves one refill, and adds a third kind of state to reason about.
 
-## Remaining limit
+## A forgotten grant that only the leader knows
 
-With five members, a forgotten vote or acknowledgement that is known only to the one member that did not answer is
-invisible to the gate. Closing that needs all four answers, or a new member id after each loss.
+With five members, B acknowledges an entry to leader A, loses its disk, and opens its gate on the answers of C, D and E,
+which lack the entry. Then C acknowledges it, A commits with {A, B, C}, and {B, D, E} can elect a leader without it. The
+same order of votes gives two leaders in one term. This was first only documented as a limit. It is a real loss:
+`forgottenAcknowledgementDoesNotCompleteMajority` lost an acknowledged entry on its first run.
+
+| Option | Verdict |
+|---|---|
+| Require all four answers | One dead machine blocks every restart, which is why five are run at all. |
+| Let grants expire, and make the gate wait longer | Safety would depend on clocks, and a suspended VM's clock stops. |
+| The leader steps down at every restart of a follower | A failover per restart. |
+| Hold each acknowledgement until a majority has arrived | Delays commits when followers' batches end at different indexes. |
+| Vectors of boot ids in every response | Random ids have no order, and the vector is lost when its holder restarts. |
+| **One restart token per member** | Chosen. |
+
+A member's token changes when it starts, and before it answers a new boot id. C's late grant thus always carries a token
+that A has not seen. A then counts nothing until the senders of its undecided grants have answered again with the same
+boot id. Nothing is stored, and the cost is one repeated round trip after each restart.

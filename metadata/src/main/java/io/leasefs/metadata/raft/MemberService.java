@@ -83,12 +83,15 @@ final class MemberService implements AutoCloseable {
     private void receiveMessage(MemberMessage message, StreamObserver<MemberMessage> observer) {
         // With a handler installed, a response to a cancelled call is dropped instead of throwing.
         ((ServerCallStreamObserver<MemberMessage>) observer).setOnCancelHandler(() -> {});
-        var reply = new RpcRequestClosure(new ReplyContext(observer));
         RaftMember target = member;
         if (target == null) {
-            reply.run(new Status(RaftError.EHOSTDOWN, "the member is not running"));
+            observer.onError(io.grpc.Status.UNAVAILABLE
+                    .withDescription("the member is not running")
+                    .asException());
             return;
         }
+        target.getRestartTracker().recordRequest(message);
+        var reply = new RpcRequestClosure(new ReplyContext(observer, target.getRestartTracker()));
         try {
             Message request = MemberMessages.decodeMessage(message);
             boolean isImageTransfer = request instanceof InstallSnapshotRequest || request instanceof GetFileRequest;
@@ -193,10 +196,11 @@ final class MemberService implements AutoCloseable {
         }
     }
 
-    private record ReplyContext(StreamObserver<MemberMessage> observer) implements RpcContext {
+    private record ReplyContext(StreamObserver<MemberMessage> observer, RestartTracker restartTracker)
+            implements RpcContext {
         @Override
         public void sendResponse(Object response) {
-            observer.onNext(MemberMessages.encodeMessage((Message) response));
+            observer.onNext(restartTracker.encodeMessage((Message) response));
             observer.onCompleted();
         }
 

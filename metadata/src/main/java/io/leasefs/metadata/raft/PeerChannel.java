@@ -23,18 +23,20 @@ final class PeerChannel {
     private static final long HEARTBEAT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final ManagedChannel channel;
+    private final RestartTracker restartTracker;
     private final Semaphore heartbeatPermits = new Semaphore(MAX_OUTSTANDING_HEARTBEAT_COUNT);
     private final Semaphore appendPermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
     private volatile long lastFailureNanos = System.nanoTime() - HEARTBEAT_BACKOFF_NANOS;
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
     private long lastAppendTerm;
 
-    PeerChannel(ManagedChannel channel) {
+    PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
+        this.restartTracker = restartTracker;
         this.channel = channel;
     }
 
-    CompletableFuture<Message> sendRequest(Message request, long timeoutMillis) {
-        MemberMessage message = MemberMessages.encodeMessage(request);
+    CompletableFuture<PeerResponse> sendRequest(Message request, long timeoutMillis) {
+        MemberMessage message = restartTracker.encodeMessage(request);
         if (!(request instanceof AppendEntriesRequest append)) {
             return startCall(message, timeoutMillis);
         }
@@ -55,9 +57,9 @@ final class PeerChannel {
      * Starts the call when the previous append of the term has succeeded, and fails with it otherwise. JRaft sends
      * several appends at once, concurrent calls reorder them, and the follower rejects one that comes early.
      */
-    private synchronized CompletableFuture<Message> enqueueAppend(
+    private synchronized CompletableFuture<PeerResponse> enqueueAppend(
             long term, MemberMessage message, long timeoutMillis) {
-        CompletableFuture<Message> response = lastAppend.isDone() || term != lastAppendTerm
+        CompletableFuture<PeerResponse> response = lastAppend.isDone() || term != lastAppendTerm
                 ? startCall(message, timeoutMillis)
                 : lastAppend.thenCompose(_ -> startCall(message, timeoutMillis));
         lastAppend = response;
@@ -65,15 +67,16 @@ final class PeerChannel {
         return response;
     }
 
-    private static CompletableFuture<Message> limitCalls(Semaphore permits, Supplier<CompletableFuture<Message>> call) {
+    private static CompletableFuture<PeerResponse> limitCalls(
+            Semaphore permits, Supplier<CompletableFuture<PeerResponse>> call) {
         if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(new IOException("too many outstanding requests"));
         }
         return call.get().whenComplete((_, _) -> permits.release());
     }
 
-    private CompletableFuture<Message> startCall(MemberMessage message, long timeoutMillis) {
-        var response = new CompletableFuture<Message>();
+    private CompletableFuture<PeerResponse> startCall(MemberMessage message, long timeoutMillis) {
+        var response = new CompletableFuture<PeerResponse>();
         CallOptions options = CallOptions.DEFAULT
                 .withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS)
                 .withExecutor(MoreExecutors.directExecutor());
@@ -84,16 +87,17 @@ final class PeerChannel {
     }
 
     private final class ResponseObserver implements StreamObserver<MemberMessage> {
-        private final CompletableFuture<Message> response;
+        private final CompletableFuture<PeerResponse> response;
 
-        ResponseObserver(CompletableFuture<Message> response) {
+        ResponseObserver(CompletableFuture<PeerResponse> response) {
             this.response = response;
         }
 
         @Override
         public void onNext(MemberMessage message) {
             try {
-                response.complete(MemberMessages.decodeMessage(message));
+                response.complete(new PeerResponse(
+                        MemberMessages.decodeMessage(message), message.getBootId(), message.getRestartToken()));
             } catch (IOException e) {
                 response.completeExceptionally(e);
             }

@@ -8,21 +8,31 @@ import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
-/** A member's outbound requests, filtered by its vote gate. Any thread may send. */
+/** A member's outbound requests, filtered by its vote gate, and their responses. Any thread may send. */
 final class PeerTransport implements AutoCloseable {
     private static final long PROBE_TIMEOUT_MILLIS = 2000;
+    private static final long CONFIRMATION_TIMEOUT_MILLIS = 20;
+    private static final int MAX_ATTEMPT_COUNT = 8;
 
     private final VoteGate gate;
+    private final QuorumFilter quorumFilter;
     private final PreVoteArbiter arbiter;
     private final ImmutableMap<String, PeerChannel> channelsByAddress;
 
-    PeerTransport(MemberContext context, VoteGate gate, PreVoteArbiter arbiter) {
+    PeerTransport(
+            MemberContext context,
+            VoteGate gate,
+            PreVoteArbiter arbiter,
+            RestartTracker restartTracker,
+            QuorumFilter quorumFilter) {
+        this.quorumFilter = quorumFilter;
         this.arbiter = arbiter;
         this.gate = gate;
         channelsByAddress = Maps.toMap(
                 context.getPeerAddresses(),
-                address -> new PeerChannel(context.channelFactory().apply(address)));
+                address -> new PeerChannel(context.channelFactory().apply(address), restartTracker));
     }
 
     CompletableFuture<Message> sendRequest(String address, Message request, long timeoutMillis) {
@@ -40,7 +50,27 @@ final class PeerTransport implements AutoCloseable {
                         vote.getServerId(), MemberMessages.getCandidatePosition(vote), System.nanoTime())) {
             return CompletableFuture.failedFuture(new IOException("this member supports another candidate"));
         }
-        return channel.sendRequest(request, timeoutMillis);
+        return sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
+    }
+
+    private CompletableFuture<Message> sendUntilAdmitted(
+            String address, PeerChannel channel, Message request, long timeoutMillis, int attemptCount) {
+        long epoch = quorumFilter.recordRequest(request);
+        return channel.sendRequest(request, timeoutMillis).thenCompose(response -> {
+            if (quorumFilter.admitResponse(address, request, epoch, response)) {
+                return CompletableFuture.completedFuture(response.body());
+            }
+            if (attemptCount == MAX_ATTEMPT_COUNT) {
+                return CompletableFuture.failedFuture(new IOException("members %s may have forgotten an undecided grant"
+                        .formatted(quorumFilter.getUnconfirmedPeers())));
+            }
+            return CompletableFuture.allOf(quorumFilter.getUnconfirmedPeers().stream()
+                            .map(this::probePeer)
+                            .toArray(CompletableFuture<?>[]::new))
+                    .orTimeout(CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> sendUntilAdmitted(address, channel, request, timeoutMillis, attemptCount + 1));
+        });
     }
 
     CompletableFuture<ProbeResponse> probePeer(String address) {

@@ -3,6 +3,7 @@ package io.leasefs.metadata.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ final class RaftMember implements AutoCloseable {
     private final StoredState state;
     private final VoteGate gate;
     private final PreVoteArbiter arbiter = new PreVoteArbiter(System.nanoTime());
+    private final RestartTracker restartTracker = new RestartTracker();
     private final PeerTransport transport;
     private final ImageScheduler imageScheduler;
     private final AdmissionControl admissionControl;
@@ -40,6 +43,7 @@ final class RaftMember implements AutoCloseable {
     private final LogManager logManager;
     private final ScheduledExecutorService maintenanceThread;
     private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
+    private volatile LongSupplier commitIndex = () -> 0;
     private long roundCount;
 
     /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
@@ -48,7 +52,8 @@ final class RaftMember implements AutoCloseable {
         var reserve = new DiskReserve(context);
         state = StoredState.openState(context.withDevice(reserve), stateMachine);
         gate = new VoteGate(context.address(), context.getPeerAddresses(), state.getCondition());
-        transport = new PeerTransport(context, gate, arbiter);
+        transport = new PeerTransport(
+                context, gate, arbiter, restartTracker, new QuorumFilter(() -> commitIndex.getAsLong()));
         imageScheduler = new ImageScheduler(context, state.getImageStore());
         admissionControl = new AdmissionControl(context, reserve, imageScheduler);
         admissionControl.measureDiskSpace();
@@ -61,7 +66,10 @@ final class RaftMember implements AutoCloseable {
         if (!node.init(options)) {
             throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
         }
-        logManager = getLogManager(node);
+        // JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit.
+        logManager = (LogManager) readNodeField("logManager");
+        // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
+        commitIndex = ((BallotBox) readNodeField("ballotBox"))::getLastCommittedIndex;
         Configuration storedMembers = node.getCurrentConf();
         if (!storedMembers.getPeerSet().equals(options.getInitialConf().getPeerSet())) {
             close();
@@ -70,12 +78,11 @@ final class RaftMember implements AutoCloseable {
         }
     }
 
-    /** JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit. */
-    private static LogManager getLogManager(NodeImpl node) {
+    private Object readNodeField(String name) {
         try {
-            Field field = NodeImpl.class.getDeclaredField("logManager");
+            Field field = NodeImpl.class.getDeclaredField(name);
             field.setAccessible(true);
-            return (LogManager) field.get(node);
+            return field.get(node);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported JRaft version", e);
         }
@@ -94,6 +101,10 @@ final class RaftMember implements AutoCloseable {
 
     VoteGate getGate() {
         return gate;
+    }
+
+    RestartTracker getRestartTracker() {
+        return restartTracker;
     }
 
     PreVoteArbiter getArbiter() {

@@ -3,6 +3,8 @@ package io.leasefs.metadata.raft;
 import static io.leasefs.metadata.raft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import io.leasefs.protocol.wire.Alert;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +56,51 @@ class ForgetfulMemberTest {
             TestGroup.startMembers(currentMembers);
             group.assertAcknowledgedEntriesEverywhere();
         }
+    }
+
+    /** Only the leader knows of the acknowledgement, and the gate of the wiped member opens without the leader. */
+    @Test
+    void forgottenAcknowledgementDoesNotCompleteMajority() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            TestMember forgetfulMember = group.getOtherMembers(leader).get(0);
+            TestMember lateMember = group.getOtherMembers(leader).get(1);
+            long oldLogSizeBytes = forgetfulMember.getLogSizeBytes();
+            leader.dropsRequest = (peer, request) -> hasEntries(request) && !peer.equals(forgetfulMember);
+            String entry = group.createEntry();
+            var failure = leader.submitEntry(leader.stateMachine.leaderTerm, entry);
+            waitUntil(
+                    "one follower stores the entry",
+                    () -> forgetfulMember.getLogSizeBytes() > oldLogSizeBytes || failure.get() != null);
+            // A round trip through the leader gives the acknowledgement time to arrive.
+            forgetfulMember.readEntries().join();
+
+            forgetfulMember.stop();
+            DurableFiles.deletePath(forgetfulMember.directory);
+            leader.dropsRequest = (peer, request) -> hasEntries(request) || peer.equals(forgetfulMember);
+            forgetfulMember.dropsRequest = (peer, _) -> peer.equals(leader);
+            forgetfulMember.start();
+            waitUntil(
+                    "the gate opens",
+                    () -> forgetfulMember.findAlert("vote_gate_closed").isEmpty());
+            leader.dropsRequest = (peer, request) ->
+                    (hasEntries(request) && !peer.equals(lateMember)) || peer.equals(forgetfulMember);
+            waitUntil("the proposal ends", () -> failure.get() != null || leader.stateMachine.entries.contains(entry));
+            if (failure.get() == null) {
+                group.acknowledgedEntries.add(entry);
+            }
+
+            leader.stop();
+            lateMember.stop();
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    private static boolean hasEntries(Message request) {
+        return request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
     }
 
     @Test

@@ -3,10 +3,13 @@ package io.leasefs.metadata.raft;
 import static io.leasefs.metadata.raft.TestGroup.waitUntil;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
@@ -14,6 +17,7 @@ import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 
 /** A real member on a loopback port, with a disk and a network that a test can break. It can be restarted. */
 final class TestMember implements StorageDevice {
@@ -35,6 +40,9 @@ final class TestMember implements StorageDevice {
     volatile ListStateMachine stateMachine = new ListStateMachine();
     volatile Throwable fatalError;
     volatile boolean isIsolated;
+    /** Selects, by receiver and body, the requests of this member that fail without any effect. */
+    volatile BiPredicate<TestMember, Message> dropsRequest = (_, _) -> false;
+
     volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
@@ -179,7 +187,7 @@ final class TestMember implements StorageDevice {
         return usableBytes;
     }
 
-    /** Expires every call while either end is isolated. */
+    /** Expires every call while either end is isolated, and empties each dropped request. */
     private final class PartitionedChannel extends ManagedChannel {
         private final ManagedChannel channel;
         private final TestMember peer;
@@ -191,8 +199,20 @@ final class TestMember implements StorageDevice {
 
         @Override
         public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            return channel.newCall(
+            ClientCall<Q, R> call = channel.newCall(
                     method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
+            return new SimpleForwardingClientCall<>(call) {
+                @Override
+                public void sendMessage(Q message) {
+                    try {
+                        boolean isDropped =
+                                dropsRequest.test(peer, MemberMessages.decodeMessage((MemberMessage) message));
+                        super.sendMessage(isDropped ? method.parseRequest(InputStream.nullInputStream()) : message);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }
+            };
         }
 
         @Override
