@@ -3,6 +3,9 @@ package io.leasefs.metadata.image;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.wire.ImageBlock;
+import io.leasefs.metadata.wire.ImageHeader;
+import io.leasefs.metadata.wire.InodeRecord;
+import io.leasefs.metadata.wire.SessionRecord;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,12 +24,23 @@ public final class ImageWriter {
     }
 
     public static void writeImage(StateSnapshot snapshot, OutputStream output) throws IOException {
+        writeImage(
+                snapshot.header(),
+                snapshot.sessions().iterator(),
+                snapshot.encodeInodes().iterator(),
+                output);
+    }
+
+    /** Writes an image of these records. {@code inodes} must be in ascending id order. */
+    public static void writeImage(
+            ImageHeader header, Iterator<SessionRecord> sessions, Iterator<InodeRecord> inodes, OutputStream output)
+            throws IOException {
         var writer = new ImageWriter(output);
         writer.output.writeLong(ImageFormat.MAGIC);
         writer.output.writeInt(ImageFormat.VERSION);
-        writer.writeBlock(ImageBlock.newBuilder().setHeader(snapshot.header()));
-        writer.writeRecords(snapshot.sessions().iterator(), ImageBlock.Builder::addSessions);
-        writer.writeRecords(snapshot.encodeInodes().iterator(), ImageBlock.Builder::addInodes);
+        writer.writeBlock(ImageBlock.newBuilder().setHeader(header));
+        writer.writeRecords(sessions, ImageBlock.Builder::addSessions);
+        writer.writeRecords(inodes, ImageBlock.Builder::addInodes);
         writer.writeBlock(ImageBlock.newBuilder());
         writer.output.flush();
     }

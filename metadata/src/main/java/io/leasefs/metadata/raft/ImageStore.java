@@ -93,15 +93,26 @@ final class ImageStore extends LocalSnapshotStorage {
     /** Writes, syncs and verifies the files of a new snapshot. */
     void writeSnapshot(SnapshotWriter writer, FrozenImage image) throws IOException {
         Path snapshot = Path.of(writer.getPath());
+        writeSnapshotFiles(snapshot, writer.getCurrentMeta(), image);
+        verifySnapshot(snapshot);
+        writer.addFile(IMAGE_FILE);
+        writer.addFile(POSITION_FILE);
+    }
+
+    /** Writes a snapshot into an image directory that is not in use. */
+    static void createSnapshot(Path directory, SnapshotMeta position, FrozenImage image) throws IOException {
+        Path snapshot = Files.createDirectory(
+                directory.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + position.getLastIncludedIndex()));
+        writeSnapshotFiles(snapshot, position, image);
+        DurableFiles.syncParent(snapshot);
+    }
+
+    private static void writeSnapshotFiles(Path snapshot, SnapshotMeta position, FrozenImage image) throws IOException {
         try (var output =
                 new BufferedOutputStream(new SyncingOutputStream(snapshot.resolve(IMAGE_FILE)), BUFFER_BYTES)) {
             image.writeImage(output);
         }
-        DurableFiles.writeChecksummedFile(
-                snapshot.resolve(POSITION_FILE), writer.getCurrentMeta().toByteArray());
-        verifySnapshot(snapshot);
-        writer.addFile(IMAGE_FILE);
-        writer.addFile(POSITION_FILE);
+        DurableFiles.writeChecksummedFile(snapshot.resolve(POSITION_FILE), position.toByteArray());
     }
 
     /** Verifies the current snapshot, if there is one. */

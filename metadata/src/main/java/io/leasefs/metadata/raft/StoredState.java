@@ -2,6 +2,7 @@ package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -10,6 +11,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.UnsupportedFormatException;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import java.io.IOException;
@@ -31,6 +33,7 @@ final class StoredState implements JRaftServiceFactory {
     private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
     private static final String STATE_DIRECTORY = "raft";
     private static final String DAMAGED_DIRECTORY = "damaged";
+    private static final String IMPORT_DIRECTORY = "import";
     private static final String MARKER_FILE = "incomplete";
     private static final String TERM_FILE = "term";
     private static final String LOG_DIRECTORY = "log";
@@ -123,6 +126,21 @@ final class StoredState implements JRaftServiceFactory {
         Files.createFile(temporaryDirectory.resolve(MARKER_FILE));
         TermFile.writeFile(temporaryDirectory.resolve(TERM_FILE), 0, PeerId.emptyPeer());
         DurableFiles.renamePath(temporaryDirectory, directory);
+    }
+
+    /** Creates a complete state that consists of one image. Refuses a data directory that has a state. */
+    static void createStateFromImage(Path dataDirectory, SnapshotMeta position, FrozenImage image) throws IOException {
+        Path directory = dataDirectory.resolve(STATE_DIRECTORY);
+        if (Files.exists(directory)) {
+            throw new IOException("data directory %s already holds metadata".formatted(dataDirectory));
+        }
+        Path importDirectory = dataDirectory.resolve(IMPORT_DIRECTORY);
+        DurableFiles.deletePath(importDirectory);
+        createEmptyState(importDirectory);
+        ImageStore.createSnapshot(importDirectory.resolve(IMAGE_DIRECTORY), position, image);
+        TermFile.writeFile(importDirectory.resolve(TERM_FILE), position.getLastIncludedTerm(), PeerId.emptyPeer());
+        DurableFiles.deletePath(importDirectory.resolve(MARKER_FILE));
+        DurableFiles.renamePath(importDirectory, directory);
     }
 
     private static Path getTemporaryDirectory(Path directory) {

@@ -1,0 +1,59 @@
+package io.leasefs.benchmarks;
+
+import io.leasefs.benchmarks.emulation.CommandObserver;
+import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
+import io.leasefs.benchmarks.emulation.SyntheticImage;
+import io.leasefs.cli.common.Subcommand;
+import io.leasefs.cli.node.NodeConfigFiles;
+import io.leasefs.metadata.MetadataNodeConfig;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The parts of an emulated cluster as separate processes, for measurements on several machines. */
+@Command(
+        name = "emulate",
+        description = "Run one part of an emulated cluster. All parts need the same sizes.",
+        synopsisSubcommandLabel = "PART",
+        subcommands = {EmulateCommand.NamespaceCommand.class, EmulateCommand.ChunkServersCommand.class})
+final class EmulateCommand {
+    abstract static class PartCommand extends Subcommand {
+        @Mixin
+        ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
+
+        MetadataNodeConfig loadMetadataServerConfig() throws IOException {
+            return NodeConfigFiles.loadMetadataServerConfig(
+                    findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config")));
+        }
+    }
+
+    @Command(
+            name = "namespace",
+            description =
+                    "Generate the namespace in the empty data directory of the metadata server that --config describes.")
+    static final class NamespaceCommand extends PartCommand {
+        @Override
+        protected void runCommand() throws IOException {
+            SyntheticImage.installImage(sizeOptions.createNamespace(), loadMetadataServerConfig());
+        }
+    }
+
+    @Command(
+            name = "chunk-servers",
+            description =
+                    "Run the chunk servers until the process is killed. --config is the file of any metadata server.")
+    static final class ChunkServersCommand extends PartCommand {
+        @Override
+        protected void runCommand() throws IOException, InterruptedException {
+            MetadataNodeConfig config = loadMetadataServerConfig();
+            try (var servers = new EmulatedChunkServers(
+                    sizeOptions.createNamespace(),
+                    config.clusterId(),
+                    config.memberAddresses(),
+                    CommandObserver.NONE)) {
+                servers.startServers(0, sizeOptions.chunkServerCount);
+                Thread.currentThread().join();
+            }
+        }
+    }
+}

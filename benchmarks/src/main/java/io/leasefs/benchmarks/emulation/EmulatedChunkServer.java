@@ -1,0 +1,249 @@
+package io.leasefs.benchmarks.emulation;
+
+import io.leasefs.metadata.report.LogPositions;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.CopyResult;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.FenceResults;
+import io.leasefs.protocol.wire.LeaderTerm;
+import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ReplicaChanges;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealReplica;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.ServerHeartbeat;
+import io.leasefs.protocol.wire.ServerHello;
+import io.leasefs.protocol.wire.ServerUsage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chunk server without disks or a data plane. It speaks the report protocol, and seals, fences, copies and deletes
+ * take effect at once. Confined to its loop.
+ */
+final class EmulatedChunkServer {
+    private static final long CHUNK_BYTES = 64L << 20;
+    private static final long SPARE_CAPACITY_BYTES = 4L << 40;
+
+    final int serverIndex;
+    final EventLoop loop;
+    final Network network;
+    final EmulatedInventory inventory;
+    final CommandObserver observer;
+    private final ChunkServerRecord registration;
+    private final long capacityBytes;
+    private final List<EmulatedReportConnection> connections;
+    private final Set<LeaseId> activeLeases = new LinkedHashSet<>();
+    private final List<ReplicaReport> unsentChanges = new ArrayList<>();
+    private LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
+    private LogPosition seenPosition = LogPosition.getDefaultInstance();
+    private EventLoop.@Nullable Timer heartbeatTimer;
+
+    EmulatedChunkServer(
+            SyntheticNamespace namespace,
+            int serverIndex,
+            EventLoop loop,
+            Network network,
+            List<String> metadataAddresses,
+            CommandObserver observer) {
+        this.serverIndex = serverIndex;
+        this.loop = loop;
+        this.network = network;
+        this.observer = observer;
+        inventory = new EmulatedInventory(namespace, serverIndex);
+        registration = namespace.describeServer(serverIndex);
+        capacityBytes = 2 * inventory.getReplicaCount() * CHUNK_BYTES + SPARE_CAPACITY_BYTES;
+        connections = metadataAddresses.stream()
+                .map(address -> new EmulatedReportConnection(this, address))
+                .toList();
+    }
+
+    /** Adds a replica of an open chunk. The head of the chunk with data reports appends until it is fenced. */
+    void addOpenReplica(long fileId, AddChunk chunk) {
+        ReplicaReport.Builder replica = EmulatedInventory.createReport(
+                        new ChunkId(fileId, chunk.getChunkIndex()), ReplicaState.UNSEALED)
+                .setPipelineId(chunk.getPipelineId());
+        if (chunk.getChunkIndex() == 0) {
+            replica.getDurableBuilder()
+                    .setEndOffset(SyntheticNamespace.OPEN_FILE_LENGTH)
+                    .setFlushPoint(SyntheticNamespace.OPEN_FILE_LENGTH);
+            if (chunk.getMemberStorageIds(0) == registration.getStorageId()) {
+                activeLeases.add(LeaseId.newBuilder()
+                        .setFileId(fileId)
+                        .setEpoch(SyntheticNamespace.EPOCH)
+                        .build());
+            }
+        }
+        inventory.putReplica(replica.build());
+    }
+
+    void start() {
+        if (heartbeatTimer == null) {
+            heartbeatTimer = loop.schedule(
+                    loop.getRandom().nextLong(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos()), this::sendHeartbeats);
+            connections.forEach(EmulatedReportConnection::connect);
+        }
+    }
+
+    void stop() {
+        if (heartbeatTimer != null) {
+            heartbeatTimer.cancel();
+            heartbeatTimer = null;
+            connections.forEach(EmulatedReportConnection::disconnect);
+        }
+    }
+
+    boolean isRunning() {
+        return heartbeatTimer != null;
+    }
+
+    LogPosition getSeenPosition() {
+        return seenPosition;
+    }
+
+    ServerHello describeServer() {
+        return ServerHello.newBuilder()
+                .setEndpoint(ServerEndpoint.newBuilder()
+                        .setStorageId(registration.getStorageId())
+                        .setAddress(registration.getAddress())
+                        .setBootId(1))
+                .setName(registration.getName())
+                .setFailureDomain(registration.getFailureDomain())
+                .setUsage(describeUsage())
+                .build();
+    }
+
+    /** Gains or loses a replica without a command, and reports that. */
+    void setReplicaState(ChunkId chunkId, ReplicaState state) {
+        changeReplica(EmulatedInventory.createReport(chunkId, state));
+        sendChanges();
+    }
+
+    void runCommand(EmulatedReportConnection connection, ReportCommand command) {
+        observer.onCommand(command);
+        if (LogPositions.TERM_ORDER.compare(command.getTerm(), acceptedTerm) < 0) {
+            connection.sendMessage(ReportMessage.newBuilder().setTermRejected(acceptedTerm));
+            return;
+        }
+        acceptedTerm = command.getTerm();
+        seenPosition = Collections.max(List.of(seenPosition, command.getPosition()), LogPositions.POSITION_ORDER);
+        connection.acknowledgeTerm(acceptedTerm);
+        command.getSealsList().forEach(this::sealReplica);
+        List<FenceResult> fenceResults =
+                command.getFencesList().stream().map(this::fenceReplica).toList();
+        command.getDeletesList().forEach(this::deleteReplica);
+        command.getCopiesList().forEach(this::copyReplica);
+        sendChanges();
+        if (!fenceResults.isEmpty()) {
+            connection.sendMessage(ReportMessage.newBuilder()
+                    .setFenceResults(FenceResults.newBuilder().addAllResults(fenceResults)));
+        }
+        for (CopyReplica copy : command.getCopiesList()) {
+            connection.sendMessage(ReportMessage.newBuilder()
+                    .setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
+        }
+    }
+
+    private void sealReplica(SealReplica seal) {
+        var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
+        ReplicaReport replica = inventory.describeReplica(chunkId);
+        if (replica.getState() != ReplicaState.UNSEALED) {
+            unsentChanges.add(replica);
+        } else if (replica.getVersion() == seal.getVersion()
+                && replica.getDurable().getEndOffset() >= seal.getEndOffset()) {
+            changeReplica(
+                    EmulatedInventory.createReport(chunkId, ReplicaState.SEALED).setVersion(seal.getVersion()));
+        } else {
+            changeReplica(replica.toBuilder().setState(ReplicaState.STALE));
+        }
+    }
+
+    private FenceResult fenceReplica(FenceReplica fence) {
+        ReplicaReport replica = inventory.describeReplica(new ChunkId(fence.getFileId(), fence.getChunkIndex()));
+        FenceResult.Builder result = FenceResult.newBuilder()
+                .setFileId(fence.getFileId())
+                .setChunkIndex(fence.getChunkIndex())
+                .setVersion(fence.getVersion());
+        if (replica.getState() == ReplicaState.UNSEALED && replica.getPipelineId() == fence.getPipelineId()) {
+            activeLeases.removeIf(lease -> lease.getFileId() == fence.getFileId());
+            changeReplica(replica.toBuilder().setVersion(Math.max(replica.getVersion(), fence.getVersion())));
+            result.setIsPresent(true)
+                    .setIsContinuous(true)
+                    .setIsVersionDurable(true)
+                    .setDurable(replica.getDurable());
+        }
+        return result.build();
+    }
+
+    private void deleteReplica(DeleteReplica delete) {
+        var chunkId = new ChunkId(delete.getFileId(), delete.getChunkIndex());
+        if (delete.getPipelineId() == 0
+                || delete.getPipelineId() == inventory.describeReplica(chunkId).getPipelineId()) {
+            changeReplica(EmulatedInventory.createReport(chunkId, ReplicaState.REMOVED));
+        } else {
+            unsentChanges.add(inventory.describeReplica(chunkId));
+        }
+    }
+
+    private void copyReplica(CopyReplica copy) {
+        ReplicaReport.Builder replica = EmulatedInventory.createReport(
+                        new ChunkId(copy.getFileId(), copy.getChunkIndex()), ReplicaState.SEALED)
+                .setVersion(copy.getVersion());
+        if (copy.getPipelineId() != 0) {
+            replica.setState(ReplicaState.UNSEALED)
+                    .setPipelineId(copy.getPipelineId())
+                    .setDurable(copy.getExtent());
+        }
+        changeReplica(replica);
+    }
+
+    private void changeReplica(ReplicaReport.Builder replica) {
+        unsentChanges.add(replica.build());
+        inventory.putReplica(unsentChanges.getLast());
+    }
+
+    private void sendChanges() {
+        if (!unsentChanges.isEmpty()) {
+            ReportMessage.Builder message = ReportMessage.newBuilder()
+                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(unsentChanges));
+            unsentChanges.clear();
+            connections.forEach(connection -> connection.sendMessage(message));
+        }
+    }
+
+    private void sendHeartbeats() {
+        heartbeatTimer = loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+        ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
+                .setUsage(describeUsage())
+                .addAllActiveLeases(activeLeases)
+                .setSealedDigest(inventory.getSealedDigest())
+                .build();
+        connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
+    }
+
+    private ServerUsage describeUsage() {
+        long replicaCount = inventory.getReplicaCount();
+        return ServerUsage.newBuilder()
+                .setCapacityBytes(capacityBytes)
+                .setUsedBytes(replicaCount * CHUNK_BYTES)
+                .setAvailableBytes(capacityBytes - replicaCount * CHUNK_BYTES)
+                .setReplicaCount(replicaCount)
+                .build();
+    }
+}

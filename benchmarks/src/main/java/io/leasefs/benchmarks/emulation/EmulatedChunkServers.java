@@ -1,0 +1,80 @@
+package io.leasefs.benchmarks.emulation;
+
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** All chunk servers of a {@link SyntheticNamespace} in one process, each with its own sockets. Thread-safe. */
+public final class EmulatedChunkServers implements AutoCloseable {
+    private static final int MAX_LOOP_COUNT = 8;
+
+    private final EventLoopPool loopPool = new EventLoopPool(
+            "emulated-server", Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
+    private final SocketNetwork network;
+    private final List<EmulatedChunkServer> servers;
+
+    /** Creates the servers, and starts none. */
+    public EmulatedChunkServers(
+            SyntheticNamespace namespace, String clusterId, List<String> metadataAddresses, CommandObserver observer) {
+        network = new SocketNetwork(clusterId);
+        List<EventLoop> loops = loopPool.getLoops();
+        servers = IntStream.range(0, namespace.getSize().chunkServerCount())
+                .parallel()
+                .mapToObj(index -> new EmulatedChunkServer(
+                        namespace, index, loops.get(index % loops.size()), network, metadataAddresses, observer))
+                .toList();
+        for (int leaseIndex = 0; leaseIndex < namespace.getSize().leaseCount(); leaseIndex++) {
+            for (int chunkIndex = 0; chunkIndex < SyntheticNamespace.OPEN_CHUNKS_PER_FILE; chunkIndex++) {
+                AddChunk chunk = namespace.getOpenChunk(leaseIndex, chunkIndex);
+                for (long storageId : chunk.getMemberStorageIdsList()) {
+                    servers.get(SyntheticNamespace.getServerIndex(storageId))
+                            .addOpenReplica(namespace.getOpenFileId(leaseIndex), chunk);
+                }
+            }
+        }
+    }
+
+    /** Starts the servers from {@code startIndex} up to {@code endIndex}, exclusive. They reconnect until they are stopped. */
+    public void startServers(int startIndex, int endIndex) {
+        runOnServers(startIndex, endIndex, EmulatedChunkServer::start);
+    }
+
+    /** Stops the servers from {@code startIndex} up to {@code endIndex}, exclusive. They keep their replicas. */
+    public void stopServers(int startIndex, int endIndex) {
+        runOnServers(startIndex, endIndex, EmulatedChunkServer::stop);
+    }
+
+    /** Gives a server a {@code SEALED} replica, or makes it {@code REMOVED}, without a command. */
+    public void setReplicaState(int serverIndex, ChunkId chunkId, ReplicaState state) {
+        runOnServers(serverIndex, serverIndex + 1, server -> server.setReplicaState(chunkId, state));
+    }
+
+    /** Returns the indexes of the servers, running or stopped, that have a sealed replica of a chunk. */
+    public List<Integer> listHolders(ChunkId chunkId) {
+        return servers.stream()
+                .filter(server -> server.inventory.describeReplica(chunkId).getState() == ReplicaState.SEALED)
+                .map(server -> server.serverIndex)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        stopServers(0, servers.size());
+        network.close();
+        loopPool.close();
+    }
+
+    private void runOnServers(int startIndex, int endIndex, Consumer<EmulatedChunkServer> action) {
+        servers.subList(startIndex, endIndex).stream()
+                .map(server -> CompletableFuture.runAsync(() -> action.accept(server), server.loop))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+}
