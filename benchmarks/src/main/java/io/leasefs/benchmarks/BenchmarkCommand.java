@@ -39,7 +39,7 @@ abstract class BenchmarkCommand extends Subcommand {
             names = "--fault",
             paramLabel = "START:KIND[:DURATION]",
             description =
-                    "kill-leader, pause-leader, kill-chunk-server or pause-chunk-server, on a local cluster. The node is restarted or resumed after DURATION (default: 10s). Repeatable.")
+                    "kill-leader, pause-leader, kill-follower, pause-metadata-servers, kill-chunk-server or pause-chunk-server, on a local cluster. The node is restarted or resumed after DURATION (default: 10s). Repeatable.")
     List<String> builtInFaults = new ArrayList<>();
 
     @Option(
@@ -97,6 +97,10 @@ abstract class BenchmarkCommand extends Subcommand {
     @Option(names = "--json", description = "Print the report as one JSON line last.")
     boolean isJsonRequested;
 
+    /** The cluster under test while {@link #measureStore} runs, if it is local. */
+    @Nullable
+    LocalCluster localCluster;
+
     /** Returns the measured time, or throws an {@link IllegalArgumentException} if an option is invalid. */
     abstract Duration checkWorkload() throws IOException;
 
@@ -148,7 +152,7 @@ abstract class BenchmarkCommand extends Subcommand {
                 "every fault must start before --duration ends");
     }
 
-    private ClusterSettings createClusterSettings() {
+    ClusterSettings createClusterSettings() {
         return ClusterSettings.DEFAULT
                 .withChunkServerCount(chunkServerCount)
                 .withChunkSizeBytes(chunkSizeBytes)
@@ -164,6 +168,7 @@ abstract class BenchmarkCommand extends Subcommand {
     }
 
     private Report measureCluster(@Nullable LocalCluster cluster) throws IOException, InterruptedException {
+        localCluster = cluster;
         return measureStore(openStore(cluster), createFaults(cluster), () -> listServerPids(cluster));
     }
 

@@ -28,7 +28,15 @@ public final class BenchmarkMain {
             name = "bench",
             description = "Run a benchmark.",
             synopsisSubcommandLabel = "NAME",
-            subcommands = {FeedsCommand.class, StreamsCommand.class, FilesCommand.class})
+            subcommands = {
+                FeedsCommand.class,
+                StreamsCommand.class,
+                FilesCommand.class,
+                NamespaceCommand.class,
+                EditsCommand.class,
+                LeasesCommand.class,
+                LeasesCommand.WritersCommand.class
+            })
     static final class BenchCommand {}
 
     private BenchmarkMain() {}

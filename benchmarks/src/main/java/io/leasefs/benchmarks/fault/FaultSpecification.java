@@ -12,8 +12,13 @@ import java.util.List;
 
 /** A built-in fault of a local cluster, written as {@code START:KIND[:DURATION]}. */
 public record FaultSpecification(Duration startTime, String kind, Duration duration) {
-    private static final List<String> KINDS =
-            List.of("kill-leader", "pause-leader", "kill-chunk-server", "pause-chunk-server");
+    private static final List<String> KINDS = List.of(
+            "kill-leader",
+            "pause-leader",
+            "kill-follower",
+            "pause-metadata-servers",
+            "kill-chunk-server",
+            "pause-chunk-server");
     private static final Duration DEFAULT_DURATION = Duration.ofSeconds(10);
 
     public FaultSpecification {
@@ -33,20 +38,38 @@ public record FaultSpecification(Duration startTime, String kind, Duration durat
     }
 
     private void injectFault(LocalCluster cluster, int faultIndex) throws IOException, InterruptedException {
-        List<LocalNode> chunkServers = cluster.getChunkServers();
-        LocalNode node =
-                kind.endsWith("-leader") ? cluster.waitForLeader() : chunkServers.get(faultIndex % chunkServers.size());
-        if (!node.isRunning()) {
-            throw new IOException("cannot inject %s: %s is not running".formatted(kind, node));
+        List<LocalNode> nodes = selectNodes(cluster, faultIndex);
+        for (LocalNode node : nodes) {
+            if (!node.isRunning()) {
+                throw new IOException("cannot inject %s: %s is not running".formatted(kind, node));
+            }
         }
         if (kind.startsWith("kill-")) {
-            node.kill();
+            LocalCluster.killNodes(nodes);
             Thread.sleep(duration);
-            cluster.startNode(node);
-        } else {
+            cluster.startNodes(nodes);
+            return;
+        }
+        for (LocalNode node : nodes) {
             node.pause();
-            Thread.sleep(duration);
+        }
+        Thread.sleep(duration);
+        for (LocalNode node : nodes) {
             node.resume();
         }
+    }
+
+    private List<LocalNode> selectNodes(LocalCluster cluster, int faultIndex) throws IOException {
+        return switch (kind) {
+            case "kill-leader", "pause-leader" -> List.of(cluster.waitForLeader());
+            case "kill-follower" -> {
+                List<LocalNode> members = cluster.getMetadataServers();
+                yield List.of(members.get((members.indexOf(cluster.waitForLeader()) + 1) % members.size()));
+            }
+            case "pause-metadata-servers" -> cluster.getMetadataServers();
+            default ->
+                List.of(cluster.getChunkServers()
+                        .get(faultIndex % cluster.getChunkServers().size()));
+        };
     }
 }

@@ -13,6 +13,11 @@ public interface FeedStore extends AutoCloseable {
     /** Opens a client with its own session and connections, whose futures complete on {@code loop}. */
     Client openClient(EventLoop loop) throws IOException;
 
+    /** Like {@link #openClient}, for calls that involve only the leader. */
+    default NamespaceClient openNamespaceClient(EventLoop loop) throws IOException {
+        throw new IOException("namespace benchmarks need LeaseFS through its own client, or HDFS");
+    }
+
     /** Creates an empty file, and returns the size at which its writer would move to the next chunk or block. */
     long probeChunkSize(String path) throws IOException;
 

@@ -25,6 +25,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** Any Hadoop file system. Its API blocks, so each outstanding call occupies a pooled thread. */
 public final class HadoopStore implements FeedStore {
@@ -78,7 +79,14 @@ public final class HadoopStore implements FeedStore {
         return (path, _) -> submitCall(loop, () -> new HadoopWriter(loop, clientFileSystem, path));
     }
 
-    private <T> CompletableFuture<T> submitCall(EventLoop loop, Callable<T> call) {
+    @Override
+    public NamespaceClient openNamespaceClient(EventLoop loop) throws IOException {
+        return openFileSystem() instanceof DistributedFileSystem hdfs
+                ? new NameNodeClient(this, loop, hdfs.getClient())
+                : FeedStore.super.openNamespaceClient(loop);
+    }
+
+    <T> CompletableFuture<T> submitCall(EventLoop loop, Callable<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         callExecutor.execute(() -> {
             try {

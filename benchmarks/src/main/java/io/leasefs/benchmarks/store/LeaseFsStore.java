@@ -40,11 +40,30 @@ public final class LeaseFsStore implements FeedStore {
         blockingClient = LeaseFsClient.connect(config);
     }
 
-    @Override
-    public Client openClient(EventLoop loop) {
+    public ClientConfig getConfig() {
+        return config;
+    }
+
+    /** Returns the client that serves the blocking calls. */
+    public LeaseFsClient getBlockingClient() {
+        return blockingClient;
+    }
+
+    private AsyncClient openAsyncClient(EventLoop loop) {
         networks.add(new SocketNetwork(config.clusterId()));
         AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
         writingClients.add(client);
+        return client;
+    }
+
+    @Override
+    public NamespaceClient openNamespaceClient(EventLoop loop) {
+        return new LeaseFsNamespaceClient(openAsyncClient(loop));
+    }
+
+    @Override
+    public Client openClient(EventLoop loop) {
+        AsyncClient client = openAsyncClient(loop);
         return (path, isOpenedAhead) -> client.createFile(path)
                 .thenCompose(
                         writer -> (isOpenedAhead ? writer.reserveChunks() : CompletableFuture.completedFuture(null))

@@ -8,6 +8,7 @@ import io.leasefs.benchmarks.measurement.WaitSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,13 @@ public record LoadDriver(Duration warmUpTime, Duration duration, List<Fault> fau
         List<Long> serverPids = serverProcesses.listPids();
         var run = new Run(workers.size(), operationsPerSecond);
         return Parallel.runBeside(() -> run.observeRun(name, serverPids), workers, run::runWorker);
+    }
+
+    /** Runs {@code task} beside the faults, whose start times count from now, and returns when all have ended. */
+    public <R> R runBesideFaults(Callable<R> task) throws IOException, InterruptedException {
+        long originNanos = System.nanoTime();
+        return Parallel.runBeside(
+                task, faults, fault -> fault.injectOnSchedule(originNanos, new ProcessMonitor(List.of()), List::of));
     }
 
     private final class Run {

@@ -11,23 +11,23 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs blocking tasks concurrently. The first failure interrupts the other tasks, and is thrown. */
-final class Parallel {
+public final class Parallel {
     /** The work for one item. */
     @FunctionalInterface
-    interface Action<T> {
+    public interface Action<T> {
         void processItem(T item) throws IOException, InterruptedException;
     }
 
     private Parallel() {}
 
     /** Applies {@code action} to every item, on {@code threadCount} threads. */
-    static <T> void processItems(int threadCount, List<T> items, Action<? super T> action)
+    public static <T> void processItems(int threadCount, List<T> items, Action<? super T> action)
             throws IOException, InterruptedException {
         runTasks(threadCount, () -> true, items, action);
     }
 
     /** Runs {@code mainTask} and an action per item at once, and returns the result when all have ended. */
-    static <T, R> R runBeside(Callable<R> mainTask, List<T> items, Action<? super T> action)
+    public static <T, R> R runBeside(Callable<R> mainTask, List<T> items, Action<? super T> action)
             throws IOException, InterruptedException {
         return runTasks(items.size() + 1, mainTask, items, action);
     }

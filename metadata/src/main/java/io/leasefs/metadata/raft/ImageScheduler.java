@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ final class ImageScheduler implements AutoCloseable {
     // Applied entries that the last stored image does not cover.
     private long backlogBytes;
     private long backlogEntryCount;
+    private long imageIndex;
     private long imageSizeBytes;
     private long retryNanos = System.nanoTime();
     private boolean isSaving;
@@ -46,7 +48,8 @@ final class ImageScheduler implements AutoCloseable {
         backlogBytes += sizeBytes;
     }
 
-    synchronized void recordLoadedImage(long sizeBytes) {
+    synchronized void recordLoadedImage(long index, long sizeBytes) {
+        imageIndex = index;
         backlogEntryCount = 0;
         backlogBytes = 0;
         imageSizeBytes = sizeBytes;
@@ -65,6 +68,10 @@ final class ImageScheduler implements AutoCloseable {
 
     synchronized long getImageSizeBytes() {
         return imageSizeBytes;
+    }
+
+    synchronized void describeImage(MetadataServerStatus.Builder status) {
+        status.setImageIndex(imageIndex).setImageBytes(imageSizeBytes).setIsWritingImage(isSaving);
     }
 
     /** Returns why the last image failed, or the empty string. */
@@ -105,7 +112,10 @@ final class ImageScheduler implements AutoCloseable {
             try {
                 store.writeSnapshot(writer, image);
                 recordStoredImage(
-                        coveredEntryCount, coveredBytes, Files.size(Path.of(writer.getPath(), ImageStore.IMAGE_FILE)));
+                        writer.getCurrentMeta().getLastIncludedIndex(),
+                        coveredEntryCount,
+                        coveredBytes,
+                        Files.size(Path.of(writer.getPath(), ImageStore.IMAGE_FILE)));
                 done.run(Status.OK());
             } catch (IOException e) {
                 logger.error("Cannot write an image; the previous image and the log are kept", e);
@@ -116,7 +126,8 @@ final class ImageScheduler implements AutoCloseable {
         });
     }
 
-    private synchronized void recordStoredImage(long coveredEntryCount, long coveredBytes, long sizeBytes) {
+    private synchronized void recordStoredImage(long index, long coveredEntryCount, long coveredBytes, long sizeBytes) {
+        imageIndex = index;
         backlogEntryCount -= coveredEntryCount;
         backlogBytes -= coveredBytes;
         imageSizeBytes = sizeBytes;

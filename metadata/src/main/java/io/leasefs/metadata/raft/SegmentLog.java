@@ -85,6 +85,12 @@ final class SegmentLog implements LogStorage {
         return true;
     }
 
+    long getSizeBytes() {
+        return segmentsByFirstIndex.values().stream()
+                .mapToLong(LogSegment::getSizeBytes)
+                .sum();
+    }
+
     @Override
     public long getFirstLogIndex() {
         Map.Entry<Long, LogSegment> first = segmentsByFirstIndex.firstEntry();

@@ -153,7 +153,7 @@ final class StateMachineBridge extends StateMachineAdapter {
                 appliedIndex = imageIndex;
                 installer.run();
             });
-            imageScheduler.recordLoadedImage(Files.size(snapshot.resolve(ImageStore.IMAGE_FILE)));
+            imageScheduler.recordLoadedImage(imageIndex, Files.size(snapshot.resolve(ImageStore.IMAGE_FILE)));
             return true;
         } catch (IOException | RuntimeException | Error e) {
             context.onFatalError().accept(e);
