@@ -17,6 +17,7 @@
   <modules>
     <module>protocol</module>
     <module>client</module>
+    <module>http</module>
     <module>metadata</module>
     <module>chunkserver</module>
     <module>hadoop</module>

@@ -1,0 +1,126 @@
+package io.leasefs.client.recording;
+
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.runtime.Failures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/**
+ * Writes a stream to a file with flush points at the stream's {@linkplain BoundaryScanner boundaries} only. One thread
+ * writes and closes, and any thread may call {@link #startFlush}.
+ *
+ * <p>The bytes after the last boundary, the tail, are withheld from the file, so that a flush is possible at any time.
+ * When the tail exceeds {@link #MAX_TAIL_BYTES}, its boundary is flushed at once and the tail is written without a
+ * flush point. So the memory does not depend on the size of a fragment.
+ *
+ * <p>Invariant: either {@code writtenOffset == boundary}, or a flush at {@code boundary} has been started.
+ */
+public final class RecordingWriter {
+    private static final int MAX_TAIL_BYTES = 128 << 10;
+
+    private final LeaseFsOutputStream output;
+    private final Consumer<CompletableFuture<Long>> flushListener;
+    private final BoundaryScanner scanner = new BoundaryScanner();
+
+    /** Its remaining bytes are those from {@code writtenOffset} on. Only the writing thread uses it. */
+    private ByteBuffer tail = ByteBuffer.allocate(0);
+
+    private long boundary;
+    private long writtenOffset;
+    private long flushOffset;
+    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(0L);
+    private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(0L);
+
+    /** {@code flushListener} gets the future of each flush's file length, in order and under this object's lock. */
+    public RecordingWriter(LeaseFsOutputStream output, Consumer<CompletableFuture<Long>> flushListener) {
+        this.output = output;
+        this.flushListener = flushListener;
+    }
+
+    /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. */
+    public void write(ByteBuffer source) throws IOException {
+        scanner.scanBytes(source);
+        waitForResult(startWrites(source));
+        int tailBytes = tail.remaining() + source.remaining();
+        if (tailBytes > tail.capacity()) {
+            tail = ByteBuffer.allocate(Math.min(MAX_TAIL_BYTES, 2 * tailBytes)).put(tail);
+        } else if (tail.position() > 0) {
+            tail.compact();
+        } else {
+            tail.position(tail.limit()).limit(tail.capacity());
+        }
+        tail.put(source).flip();
+    }
+
+    /** Starts a flush at the last boundary, unless it already is a flush point. */
+    public synchronized void startFlush() {
+        if (boundary > flushOffset) {
+            flushOffset = boundary;
+            CompletableFuture<Long> flush = output.flushAsync();
+            lastFlush = flush;
+            flushListener.accept(flush);
+        }
+    }
+
+    /** Closes the file of a stream that has ended, with all of its bytes. */
+    public void closeAtEnd() throws IOException {
+        disableFlushes();
+        output.write(tail);
+        output.close();
+    }
+
+    /**
+     * Ends the file of an interrupted stream at its last boundary, and returns the count of discarded bytes. The
+     * boundary is durable on return. If bytes after it were already written, lease recovery closes the file.
+     */
+    public long closeAtBoundary() throws IOException {
+        disableFlushes();
+        if (writtenOffset == boundary) {
+            output.close();
+        } else {
+            waitForResult(lastFlush);
+            output.abort();
+        }
+        return writtenOffset + tail.remaining() - boundary;
+    }
+
+    private synchronized void disableFlushes() {
+        flushOffset = Long.MAX_VALUE;
+    }
+
+    /** Leaves at most {@link #MAX_TAIL_BYTES} in {@code tail} and {@code source} together. */
+    private synchronized CompletableFuture<?> startWrites(ByteBuffer source) {
+        long endOffset = writtenOffset + tail.remaining() + source.remaining();
+        if (scanner.getBoundary() > boundary) {
+            boundary = scanner.getBoundary();
+            writeUpTo(boundary, source);
+        }
+        if (endOffset - boundary > MAX_TAIL_BYTES) {
+            startFlush();
+            writeUpTo(endOffset - BoundaryScanner.MAX_LOOKAHEAD_BYTES, source);
+        }
+        return lastWrite;
+    }
+
+    private void writeUpTo(long endOffset, ByteBuffer source) {
+        for (ByteBuffer buffer : new ByteBuffer[] {tail, source}) {
+            int byteCount = (int) Math.min(buffer.remaining(), endOffset - writtenOffset);
+            if (byteCount > 0) {
+                lastWrite = output.writeAsync(buffer.slice(buffer.position(), byteCount));
+                buffer.position(buffer.position() + byteCount);
+                writtenOffset += byteCount;
+            }
+        }
+    }
+
+    private static void waitForResult(CompletableFuture<?> future) throws IOException {
+        try {
+            future.join();
+        } catch (CompletionException error) {
+            throw Failures.unwrapError(error);
+        }
+    }
+}

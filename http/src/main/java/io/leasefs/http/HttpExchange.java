@@ -1,0 +1,279 @@
+package io.leasefs.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Strings;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.RetainableByteBuffer;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Blocker;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.UrlEncoded;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/** One request and its response. Calls block, and belong to the handler's thread unless they say otherwise. */
+public final class HttpExchange {
+    static final int BUFFER_BYTES = 64 << 10;
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** How much of a failed request's body is discarded, for clients that read the status only after sending it. */
+    private record DrainLimit(Duration timeout, long byteCount) {
+        static final DrainLimit DECLARED_LENGTH = new DrainLimit(Duration.ofSeconds(2), 64 << 20);
+
+        /** ffmpeg never reads the status of a chunked upload. Only the reset tells it of the failure. */
+        static final DrainLimit CHUNKED = new DrainLimit(Duration.ofMillis(200), 64 << 10);
+    }
+
+    public interface BodyConsumer {
+        /** {@code bytes} is valid only during the call. */
+        void consumeBytes(ByteBuffer bytes) throws IOException;
+    }
+
+    public interface BodySource {
+        /** Reads at least one byte into {@code target}, or returns -1 at the end. */
+        int readBytes(ByteBuffer target) throws IOException;
+    }
+
+    public interface JsonWriter {
+        void writeValue(JsonGenerator json) throws IOException;
+    }
+
+    private final Request request;
+    private final Response response;
+    private final EndPoint endPoint;
+    private boolean isBodyRequested;
+    private boolean isBodyComplete;
+
+    HttpExchange(Request request, Response response) {
+        this.request = request;
+        this.response = response;
+        this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+        // The idle timeout then fails only a pending read or write, and not a handler that waits for the cluster.
+        request.addIdleTimeoutListener(_ -> false);
+        setHeader("X-Content-Type-Options", "nosniff");
+    }
+
+    public String getMethod() {
+        return request.getMethod();
+    }
+
+    public boolean isHeadRequest() {
+        return getMethod().equals("HEAD");
+    }
+
+    /** Refuses any other method with status 405. */
+    public void requireMethod(String... allowedMethods) throws HttpStatusException {
+        if (!List.of(allowedMethods).contains(getMethod())) {
+            String methodList = String.join(", ", allowedMethods);
+            setHeader("Allow", methodList);
+            throw new HttpStatusException(HttpStatus.METHOD_NOT_ALLOWED_405, "the method must be one of " + methodList);
+        }
+    }
+
+    /** Returns the percent-decoded path, which is not normalized. */
+    public String getPath() throws HttpStatusException {
+        return RequestParsers.decodePath(
+                Strings.nullToEmpty(request.getHttpURI().getPath()));
+    }
+
+    /** Returns the query parameters, and refuses any that is not in {@code knownNames} with status 400. */
+    public Map<String, String> getParameters(String... knownNames) throws HttpStatusException {
+        var parameters = new HashMap<String, String>();
+        try {
+            UrlEncoded.decodeTo(Strings.nullToEmpty(request.getHttpURI().getQuery()), parameters::put, UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "the query is not percent-encoded UTF-8");
+        }
+        for (String name : parameters.keySet()) {
+            if (!List.of(knownNames).contains(name)) {
+                throw new HttpStatusException(
+                        HttpStatus.BAD_REQUEST_400,
+                        "query parameter \"%s\" is unknown for %s".formatted(name, getMethod()));
+            }
+        }
+        return parameters;
+    }
+
+    public void requireNoParameters() throws HttpStatusException {
+        getParameters();
+    }
+
+    /** Returns the value of a request header, or the empty string. */
+    public String getHeader(String name) {
+        return Strings.nullToEmpty(request.getHeaders().get(name));
+    }
+
+    /** Returns the unverified bearer token or Basic password, and refuses a request without one with status 401. */
+    public String getToken() throws HttpStatusException {
+        return RequestParsers.parseToken(getHeader("Authorization"));
+    }
+
+    /** Passes the request body to {@code consumer} as it arrives. Throws unless all of it arrives. */
+    public void readBody(BodyConsumer consumer) throws IOException {
+        isBodyRequested = true;
+        while (!isBodyComplete) {
+            Content.Chunk chunk = request.read();
+            if (chunk == null) {
+                try (Blocker.Runnable arrival = Blocker.runnable()) {
+                    request.demand(arrival);
+                    arrival.block();
+                }
+            } else if (Content.Chunk.isFailure(chunk)) {
+                throw new IOException(
+                        "the request body is incomplete: " + chunk.getFailure().getMessage(), chunk.getFailure());
+            } else {
+                isBodyComplete = chunk.isLast();
+                try {
+                    consumer.consumeBytes(chunk.getByteBuffer());
+                } finally {
+                    chunk.release();
+                }
+            }
+        }
+    }
+
+    public void setHeader(String name, String value) {
+        response.getHeaders().put(name, value);
+    }
+
+    public void sendNoContent() throws IOException {
+        response.setStatus(HttpStatus.NO_CONTENT_204);
+        finishResponse();
+    }
+
+    public void sendBody(int status, String contentType, byte[] body) throws IOException {
+        prepareResponse(status, contentType);
+        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.length);
+        Content.Sink.write(response, true, ByteBuffer.wrap(body));
+    }
+
+    /** Streams one JSON value. If {@code writer} throws, the response is never completed. */
+    public void sendJson(int status, JsonWriter writer) throws IOException {
+        prepareResponse(status, "application/json");
+        JsonGenerator json = JSON.createGenerator(Response.asBufferedOutputStream(request, response));
+        writer.writeValue(json);
+        json.writeRaw('\n');
+        json.close();
+    }
+
+    /** Sends the next {@code length} bytes of {@code source}. */
+    public void sendStream(int status, String contentType, long length, BodySource source) throws IOException {
+        prepareResponse(status, contentType);
+        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+        copyBody(source, length);
+    }
+
+    /** Sends status 200 at once, then all of {@code source} as it becomes available, and closes the connection. */
+    public void sendLiveStream(String contentType, BodySource source) throws IOException {
+        prepareResponse(HttpStatus.OK_200, contentType);
+        setHeader("Connection", "close");
+        if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
+            // Otherwise the close would delimit the body, and a failure would look like its end.
+            setHeader("Transfer-Encoding", "chunked");
+        }
+        Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
+        copyBody(source, Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns whether the peer has closed the connection, which nothing else detects while a live stream has no data.
+     * It discards input, so it is only for a response that closes the connection. Any thread may call it.
+     */
+    public boolean hasPeerClosed() {
+        try {
+            return endPoint.fill(BufferUtil.allocate(1)) < 0;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** Closes the connection with a TCP reset, which fails a blocked read or write. Any thread may call it. */
+    public void resetConnection() {
+        resetConnection(endPoint);
+    }
+
+    static void resetConnection(EndPoint endPoint) {
+        EndPoint socketEndPoint = endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
+        try (socketEndPoint) {
+            ((SocketChannel) socketEndPoint.getTransport()).setOption(StandardSocketOptions.SO_LINGER, 0);
+        } catch (IOException _) {
+            // The socket is already closed.
+        }
+    }
+
+    /** Responds with {@code error}. Throws if that may not reach the peer, whose connection must then be reset. */
+    void sendError(HttpStatusException error) throws IOException {
+        if (response.isCommitted()) {
+            throw error;
+        }
+        boolean isChunked = request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+        boolean hasUnreadBody = !isBodyComplete && (isChunked || request.getLength() > 0);
+        boolean isUnauthorized = error.getStatus() == HttpStatus.UNAUTHORIZED_401;
+        if (isUnauthorized) {
+            setHeader("WWW-Authenticate", "Basic realm=\"LeaseFS\"");
+        }
+        if (isUnauthorized || hasUnreadBody) {
+            setHeader("Connection", "close");
+        }
+        sendBody(error.getStatus(), "text/plain; charset=utf-8", (error.getMessage() + "\n").getBytes(UTF_8));
+        if (hasUnreadBody && (isBodyRequested || !request.getHeaders().contains(HttpHeader.EXPECT))) {
+            drainBody(isChunked ? DrainLimit.CHUNKED : DrainLimit.DECLARED_LENGTH);
+        }
+    }
+
+    private void drainBody(DrainLimit limit) throws IOException {
+        long maxBodyBytes = Request.getContentBytesRead(request) + limit.byteCount();
+        Scheduler.Task reset = request.getComponents().getScheduler().schedule(this::resetConnection, limit.timeout());
+        try {
+            readBody(_ -> {
+                if (Request.getContentBytesRead(request) > maxBodyBytes) {
+                    throw new IOException("the body of a failed request exceeds " + maxBodyBytes + " bytes");
+                }
+            });
+        } finally {
+            reset.cancel();
+        }
+    }
+
+    private void prepareResponse(int status, String contentType) {
+        response.setStatus(status);
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+    }
+
+    private void copyBody(BodySource source, long maxBytes) throws IOException {
+        RetainableByteBuffer pooledBuffer =
+                request.getComponents().getByteBufferPool().acquire(BUFFER_BYTES, true);
+        ByteBuffer buffer = pooledBuffer.getByteBuffer();
+        long remainingBytes = isHeadRequest() ? 0 : maxBytes;
+        try {
+            while (remainingBytes > 0
+                    && source.readBytes(buffer.clear().limit((int) Math.min(BUFFER_BYTES, remainingBytes))) >= 0) {
+                remainingBytes -= buffer.position();
+                Content.Sink.write(response, false, buffer.flip());
+            }
+        } finally {
+            pooledBuffer.release();
+        }
+        finishResponse();
+    }
+
+    private void finishResponse() throws IOException {
+        Content.Sink.write(response, true, BufferUtil.EMPTY_BUFFER);
+    }
+}

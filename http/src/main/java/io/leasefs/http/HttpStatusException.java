@@ -1,0 +1,36 @@
+package io.leasefs.http;
+
+import io.leasefs.protocol.error.LeaseFsException;
+import java.io.IOException;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Ends a request with an error status, and with the message as the response's text. */
+public final class HttpStatusException extends IOException {
+    private final int status;
+
+    public HttpStatusException(int status, String message) {
+        super(message);
+        this.status = status;
+    }
+
+    static HttpStatusException fromClusterError(LeaseFsException error) {
+        int status = switch (error.getCode()) {
+            case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST_400;
+            // SEC case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED_401;
+            // SEC case PERMISSION_DENIED -> HttpStatus.FORBIDDEN_403;
+            case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+            case ALREADY_EXISTS, NOT_DIRECTORY, IS_DIRECTORY, DIRECTORY_NOT_EMPTY, LEASE_HELD, LEASE_LOST ->
+                HttpStatus.CONFLICT_409;
+            case NO_SPACE -> HttpStatus.INSUFFICIENT_STORAGE_507;
+            case NOT_ENOUGH_SERVERS, NOT_LEADER, UNAVAILABLE, TIMEOUT, SESSION_EXPIRED ->
+                HttpStatus.SERVICE_UNAVAILABLE_503;
+            case OUTCOME_UNKNOWN -> HttpStatus.GATEWAY_TIMEOUT_504;
+            default -> HttpStatus.BAD_GATEWAY_502;
+        };
+        return new HttpStatusException(status, error.getFailure().getMessage());
+    }
+
+    int getStatus() {
+        return status;
+    }
+}
