@@ -18,6 +18,8 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
@@ -25,6 +27,7 @@ import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.MakeDirectory;
@@ -32,11 +35,13 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveryTicket;
 import io.leasefs.protocol.wire.Rename;
+import io.leasefs.protocol.wire.TokenRecord;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,10 +61,11 @@ public final class AsyncClient {
     private final MetadataClient metadata;
     private final MemoryBudget writeBudget;
     private final MemoryBudget readAheadBudget;
-    private final List<WriterGroup> writerGroups = new ArrayList<>();
-    private final List<ReaderGroup> readerGroups = new ArrayList<>();
-    private final AtomicInteger writerCount = new AtomicInteger();
-    private final AtomicInteger readerCount = new AtomicInteger();
+    private final List<WriterGroup> writerGroups;
+    private final List<ReaderGroup> readerGroups;
+    private final AtomicInteger writerCount;
+    private final AtomicInteger readerCount;
+    private final boolean isView;
     private final AtomicBoolean isClosing = new AtomicBoolean();
     private final CompletableFuture<Void> closeResult = new CompletableFuture<>();
 
@@ -73,6 +79,11 @@ public final class AsyncClient {
             List<? extends EventLoop> eventLoops, Network network, ByteBufAllocator allocator, ClientConfig config) {
         checkArgument(!eventLoops.isEmpty(), "eventLoops is empty");
         this.config = config;
+        this.writerGroups = new ArrayList<>();
+        this.readerGroups = new ArrayList<>();
+        this.writerCount = new AtomicInteger();
+        this.readerCount = new AtomicInteger();
+        this.isView = false;
         this.loops = eventLoops.stream()
                 .map(loop -> new ClientLoop(loop, network, allocator))
                 .toList();
@@ -80,6 +91,7 @@ public final class AsyncClient {
                 loops.get(0),
                 network,
                 config.metadataAddresses(),
+                config.token(),
                 config.operationTimeout(),
                 session -> writerGroups.forEach(WriterGroup::checkSessions));
         this.writeBudget = new MemoryBudget(config.clientBufferBytes());
@@ -98,6 +110,23 @@ public final class AsyncClient {
             readerGroups.add(new ReaderGroup(
                     loop, metadata, readAheadBudget, readSuspects, config.operationTimeout(), config.readAheadBytes()));
         }
+    }
+
+    private AsyncClient(AsyncClient parent, Token token) {
+        this.config = parent.config.withToken(token);
+        this.metadata = parent.metadata.withToken(token);
+        this.loops = parent.loops;
+        this.writeBudget = parent.writeBudget;
+        this.readAheadBudget = parent.readAheadBudget;
+        this.writerGroups = parent.writerGroups;
+        this.readerGroups = parent.readerGroups;
+        this.writerCount = parent.writerCount;
+        this.readerCount = parent.readerCount;
+        this.isView = true;
+    }
+
+    public AsyncClient withToken(Token token) {
+        return new AsyncClient(this, token);
     }
 
     public CompletableFuture<AsyncWriter> createFile(String path) {
@@ -226,6 +255,31 @@ public final class AsyncClient {
                 .thenAccept(response -> {});
     }
 
+    public CompletableFuture<Token> createToken(String name, Set<Permission> permissions, List<String> pathPrefixes) {
+        Token token = Token.generateToken();
+        return runAdminCommand(AdminRequest.newBuilder()
+                        .setCreateToken(Permission.createRecord(name, token.computeHash(), permissions, pathPrefixes))
+                        .build())
+                .thenApply(ignored -> token);
+    }
+
+    public CompletableFuture<List<TokenRecord>> listTokens() {
+        return collectTokens("", new ArrayList<>());
+    }
+
+    /** Revokes by hash, so that a retry can neither fail nor revoke a later token of the same name. */
+    public CompletableFuture<Void> revokeToken(String name) {
+        return listTokens()
+                .thenCompose(tokens -> tokens.stream()
+                        .filter(token -> token.getName().equals(name))
+                        .findAny()
+                        .map(token -> runAdminCommand(AdminRequest.newBuilder()
+                                .setRevokeTokenHash(token.getSecretHash())
+                                .build()))
+                        .orElseGet(() -> CompletableFuture.failedFuture(LeaseFsException.create(
+                                ErrorCode.NOT_FOUND, "no token has the name \"%s\"", Token.redactTokens(name)))));
+    }
+
     /** Returns the memory that unacknowledged writes and read-ahead hold. */
     public long getBufferedBytes() {
         return writeBudget.getUsedBytes() + readAheadBudget.getUsedBytes();
@@ -233,6 +287,9 @@ public final class AsyncClient {
 
     /** Aborts open writers, fails pending calls and closes the session and the connections. Idempotent. */
     public CompletableFuture<Void> close() {
+        if (isView) {
+            return CompletableFuture.completedFuture(null);
+        }
         if (isClosing.compareAndSet(false, true)) {
             CompletableFuture.allOf(
                             writerGroups.stream().map(WriterGroup::closeWriters).toArray(CompletableFuture[]::new))
@@ -260,11 +317,12 @@ public final class AsyncClient {
     private CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
         return writerGroups
                 .get(Math.floorMod(writerCount.getAndIncrement(), loops.size()))
-                .openWriter(path, edit);
+                .openWriter(config.token(), path, edit);
     }
 
     private ReaderGroup pickReaderGroup() {
-        return readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size()));
+        return new ReaderGroup(
+                readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size())), config.token());
     }
 
     private CompletableFuture<Void> applyEdit(EditRequest.Builder edit) {
@@ -327,6 +385,16 @@ public final class AsyncClient {
                     ? collectPages(path, entries.get(entries.size() - 1).getName(), entries)
                     : CompletableFuture.completedFuture(entries);
         });
+    }
+
+    private CompletableFuture<List<TokenRecord>> collectTokens(String startAfterName, List<TokenRecord> tokens) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setListTokensAfterName(startAfterName))
+                .thenCompose(response -> {
+                    tokens.addAll(response.getTokenPage().getTokensList());
+                    return response.getTokenPage().getHasMore()
+                            ? collectTokens(tokens.get(tokens.size() - 1).getName(), tokens)
+                            : CompletableFuture.completedFuture(tokens);
+                });
     }
 
     private static void collectLocations(

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.security.Token;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,8 @@ public record ClientConfig(
         long streamBufferBytes,
         long clientBufferBytes,
         long readAheadBytes,
-        int ioThreadCount) {
+        int ioThreadCount,
+        Token token) {
 
     private static final String CLUSTER_ID = "cluster.id";
     private static final String METADATA_ADDRESSES = "metadata.addresses";
@@ -37,6 +39,7 @@ public record ClientConfig(
     private static final String CLIENT_BUFFER_SIZE = "client.buffer.size";
     private static final String READ_AHEAD_SIZE = "read.ahead.size";
     private static final String IO_THREADS = "io.threads";
+    private static final String TOKEN_FILE = "token.file";
 
     /** The keys of a configuration file. */
     public static final List<String> KNOWN_KEYS = List.of(
@@ -47,7 +50,8 @@ public record ClientConfig(
             STREAM_BUFFER_SIZE,
             CLIENT_BUFFER_SIZE,
             READ_AHEAD_SIZE,
-            IO_THREADS);
+            IO_THREADS,
+            TOKEN_FILE);
 
     private static final int MAX_IO_THREAD_COUNT = 256;
 
@@ -79,7 +83,8 @@ public record ClientConfig(
                 // The JVM's limit on direct memory defaults to its maximum heap size.
                 Math.min(512 << 20, runtime.maxMemory() / 4),
                 8 << 20,
-                Math.min(8, runtime.availableProcessors()));
+                Math.min(8, runtime.availableProcessors()),
+                Token.NONE);
     }
 
     /** Reads a properties file. */
@@ -95,7 +100,10 @@ public record ClientConfig(
                     file.getSize(STREAM_BUFFER_SIZE, defaults.streamBufferBytes),
                     file.getSize(CLIENT_BUFFER_SIZE, defaults.clientBufferBytes),
                     file.getSize(READ_AHEAD_SIZE, defaults.readAheadBytes),
-                    file.getInteger(IO_THREADS, defaults.ioThreadCount));
+                    file.getInteger(IO_THREADS, defaults.ioThreadCount),
+                    file.hasKey(TOKEN_FILE)
+                            ? Token.readFile(file.getValue(TOKEN_FILE, path::resolveSibling))
+                            : Token.NONE);
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
@@ -125,7 +133,8 @@ public record ClientConfig(
                 streamBufferBytes,
                 clientBufferBytes,
                 readAheadBytes,
-                ioThreadCount);
+                ioThreadCount,
+                token);
     }
 
     public ClientConfig withFlushTimeout(Duration timeout) {
@@ -137,7 +146,8 @@ public record ClientConfig(
                 streamBufferBytes,
                 clientBufferBytes,
                 readAheadBytes,
-                ioThreadCount);
+                ioThreadCount,
+                token);
     }
 
     public ClientConfig withStreamBufferBytes(long byteCount) {
@@ -149,7 +159,8 @@ public record ClientConfig(
                 byteCount,
                 clientBufferBytes,
                 readAheadBytes,
-                ioThreadCount);
+                ioThreadCount,
+                token);
     }
 
     public ClientConfig withClientBufferBytes(long byteCount) {
@@ -161,7 +172,8 @@ public record ClientConfig(
                 streamBufferBytes,
                 byteCount,
                 readAheadBytes,
-                ioThreadCount);
+                ioThreadCount,
+                token);
     }
 
     public ClientConfig withReadAheadBytes(long byteCount) {
@@ -173,7 +185,21 @@ public record ClientConfig(
                 streamBufferBytes,
                 clientBufferBytes,
                 byteCount,
-                ioThreadCount);
+                ioThreadCount,
+                token);
+    }
+
+    public ClientConfig withToken(Token newToken) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount,
+                newToken);
     }
 
     private static void checkSetting(boolean isValid, String key, String requirement) {

@@ -2,13 +2,17 @@ package io.leasefs.client;
 
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.TokenRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A thread-safe, blocking client of one cluster. One instance serves any number of files.
@@ -21,17 +25,32 @@ public final class LeaseFsClient implements Closeable {
     private final EventLoopPool loops;
     private final SocketNetwork network;
     private final AsyncClient client;
-    private boolean isClosed;
+    private boolean ownsOpenResources;
 
     private LeaseFsClient(ClientConfig config) {
         this.loops = new EventLoopPool(BlockingCalls.IO_THREAD_NAME, config.ioThreadCount());
         this.network = new SocketNetwork(config.clusterId());
         this.client = new AsyncClient(loops.getLoops(), network, config);
+        this.ownsOpenResources = true;
+    }
+
+    private LeaseFsClient(LeaseFsClient parent, Token token) {
+        this.loops = parent.loops;
+        this.network = parent.network;
+        this.client = parent.client.withToken(token);
     }
 
     /** Returns a client that connects on first use. */
     public static LeaseFsClient connect(ClientConfig config) {
         return new LeaseFsClient(config);
+    }
+
+    /**
+     * Returns a view of this client that acts with {@code token} alone. It costs a few small objects and no I/O, shares
+     * this client's threads, connections and memory limits, and ends with this client. Closing it has no effect.
+     */
+    public LeaseFsClient withToken(Token token) {
+        return new LeaseFsClient(this, token);
     }
 
     /** Returns the non-blocking view of this client, which shares its session and connections. */
@@ -129,6 +148,21 @@ public final class LeaseFsClient implements Closeable {
         waitForResult(client.runAdminCommand(address, command));
     }
 
+    /** Creates a token for the paths at and below {@code pathPrefixes}. The cluster stores only its hash. */
+    public Token createToken(String name, Set<Permission> permissions, List<String> pathPrefixes) throws IOException {
+        return waitForResult(client.createToken(name, permissions, pathPrefixes));
+    }
+
+    /** Returns all tokens except the root token, in name order. */
+    public List<TokenRecord> listTokens() throws IOException {
+        return waitForResult(client.listTokens());
+    }
+
+    /** Deletes a token and revokes its leases. */
+    public void revokeToken(String name) throws IOException {
+        waitForResult(client.revokeToken(name));
+    }
+
     /**
      * Closes the client, within about 8 s even if no server responds. Streams that are still open are aborted, not
      * flushed, so their files close at a flush point.
@@ -136,8 +170,8 @@ public final class LeaseFsClient implements Closeable {
     @Override
     public synchronized void close() {
         BlockingCalls.checkNotIoThread();
-        if (!isClosed) {
-            isClosed = true;
+        if (ownsOpenResources) {
+            ownsOpenResources = false;
             client.close().join();
             network.close();
             loops.close();

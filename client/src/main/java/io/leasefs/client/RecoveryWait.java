@@ -49,7 +49,8 @@ final class RecoveryWait implements ClientLoop.Operation {
         return metadata.callLeader(MetadataRequest.newBuilder()
                         .setListChunks(ListChunks.newBuilder()
                                 .setFileId(ticket.getFileId())
-                                .setMaxChunkCount(1)))
+                                .setMaxChunkCount(1)
+                                .setIsStatusOnly(true)))
                 .thenApply(response -> response.getChunkList().getStatus());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +44,8 @@ class ClientConfigTest {
                         1 << 20,
                         2 << 20,
                         0,
-                        3));
+                        3,
+                        Token.NONE));
     }
 
     @Test

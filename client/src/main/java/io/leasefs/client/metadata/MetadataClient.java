@@ -5,6 +5,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.Empty;
@@ -13,10 +14,12 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The client's access to the metadata servers. Any thread may call it. Futures complete on the metadata loop, and
@@ -34,14 +37,20 @@ public final class MetadataClient {
     private final Duration operationTimeout;
     private final Consumer<Session> expiryHandler;
     private final LeaderChannel channel;
-    private @Nullable CompletableFuture<Session> currentSession;
-    private boolean isClosing;
+    private final Token token;
+    private final boolean closesIdleSession;
+
+    /** Shared with every view, like the channel. */
+    private final Map<Token, CompletableFuture<Session>> sessionsByToken;
+
+    private final AtomicBoolean isClosing;
 
     /** Creates a client that calls {@code expiryHandler} on {@code loop} when a session's leases are gone. */
     public MetadataClient(
             ClientLoop loop,
             Network network,
             List<String> addresses,
+            Token token,
             Duration operationTimeout,
             Consumer<Session> expiryHandler) {
         this.loop = loop;
@@ -49,6 +58,27 @@ public final class MetadataClient {
         this.operationTimeout = operationTimeout;
         this.expiryHandler = expiryHandler;
         this.channel = new LeaderChannel(loop.getEventLoop(), network, addresses);
+        this.token = token;
+        this.closesIdleSession = false;
+        this.sessionsByToken = new LinkedHashMap<>();
+        this.isClosing = new AtomicBoolean();
+    }
+
+    private MetadataClient(MetadataClient parent, Token token) {
+        this.loop = parent.loop;
+        this.network = parent.network;
+        this.operationTimeout = parent.operationTimeout;
+        this.expiryHandler = parent.expiryHandler;
+        this.channel = parent.channel;
+        this.token = token;
+        this.closesIdleSession = true;
+        this.sessionsByToken = parent.sessionsByToken;
+        this.isClosing = parent.isClosing;
+    }
+
+    /** Returns a view that sends {@code callerToken}. Each token has one session, which ends when it is idle. */
+    public MetadataClient withToken(Token callerToken) {
+        return callerToken.equals(token) ? this : new MetadataClient(this, callerToken);
     }
 
     /** Sends an idempotent request to the leader. Cancelling the future stops its retries. */
@@ -70,7 +100,7 @@ public final class MetadataClient {
             var response = new CompletableFuture<MetadataResponse>();
             forwardResponse(response, result);
             new DirectCall(loop, network, address, Comparators.min(operationTimeout, DIRECT_CALL_TIMEOUT), response)
-                    .sendRequest(request);
+                    .sendRequest(request.setToken(token.revealBytes()));
         });
     }
 
@@ -108,20 +138,21 @@ public final class MetadataClient {
 
     public static LeaseFsException createLeaseLost() {
         return LeaseFsException.create(
-                ErrorCode.LEASE_LOST, "the lease was lost, because the client's session expired before it was renewed");
+                ErrorCode.LEASE_LOST,
+                "the lease was lost, because the client's session expired before it was renewed, or its token was revoked");
     }
 
-    /** Closes the session, which revokes its leases, and fails every pending call. Waits only briefly for a leader. */
+    /** Closes the sessions, which revokes their leases, and fails every pending call. Waits only briefly for a leader. */
     public CompletableFuture<Void> close() {
         return loop.submit(result -> {
-            isClosing = true;
-            CompletableFuture<?> sessionClosed = CompletableFuture.completedFuture(null);
-            if (currentSession != null && currentSession.isDone() && !currentSession.isCompletedExceptionally()) {
-                sessionClosed =
-                        startCall(currentSession.join().close(), Comparators.min(operationTimeout, CLOSE_TIMEOUT));
-            }
+            isClosing.set(true);
+            CompletableFuture<Void> sessionsClosed =
+                    CompletableFuture.allOf(List.copyOf(sessionsByToken.values()).stream()
+                            .filter(CompletableFuture::isDone)
+                            .map(session -> closeSession(session.join()))
+                            .toArray(CompletableFuture[]::new));
             // The channel must not be closed from inside one of its callbacks.
-            sessionClosed.whenComplete((response, error) -> loop.trySubmit(() -> {
+            sessionsClosed.whenComplete((response, error) -> loop.trySubmit(() -> {
                 channel.close();
                 result.complete(null);
             }));
@@ -129,7 +160,7 @@ public final class MetadataClient {
     }
 
     private void applyInCurrentSession(EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
-        if (isClosing) {
+        if (isClosing.get()) {
             result.completeExceptionally(Failures.createClientClosed());
             return;
         }
@@ -156,6 +187,8 @@ public final class MetadataClient {
         Consumer<EditResult> successHandler = value -> {
             if (!result.complete(new EditOutcome(session, value))) {
                 abandonGrant(session, value);
+            } else if (value.hasLease()) {
+                session.addWriter();
             }
         };
         startEdit(session, call, result, successHandler, () -> applyInCurrentSession(edit, result));
@@ -196,23 +229,47 @@ public final class MetadataClient {
         }
     }
 
+    /** Invariant: {@code sessionsByToken} holds no session that failed to open, expired or was closed. */
     private CompletableFuture<Session> getSession() {
-        if (currentSession == null
-                || currentSession.isCompletedExceptionally()
-                || (currentSession.isDone() && currentSession.join().isExpired())) {
-            var response = new CompletableFuture<MetadataResponse>();
-            currentSession = response.thenApply(
-                    value -> new Session(loop.getEventLoop(), channel, value.getSession(), expiryHandler));
-            forwardResponse(
-                    startCall(
-                            MetadataRequest.newBuilder().setOpenSession(Empty.getDefaultInstance()), operationTimeout),
-                    response);
+        CompletableFuture<Session> currentSession = sessionsByToken.get(token);
+        if (currentSession != null) {
+            return currentSession;
         }
-        return currentSession;
+        var session = new CompletableFuture<Session>();
+        sessionsByToken.put(token, session);
+        var response = new CompletableFuture<MetadataResponse>();
+        response.whenComplete((value, error) -> {
+            if (error != null) {
+                sessionsByToken.remove(token);
+                session.completeExceptionally(error);
+                return;
+            }
+            session.complete(new Session(
+                    loop.getEventLoop(),
+                    channel,
+                    value.getSession(),
+                    token,
+                    expiredSession -> {
+                        sessionsByToken.remove(token, session);
+                        expiryHandler.accept(expiredSession);
+                    },
+                    closesIdleSession ? this::closeSession : idleSession -> {}));
+        });
+        forwardResponse(
+                startCall(MetadataRequest.newBuilder().setOpenSession(Empty.getDefaultInstance()), operationTimeout),
+                response);
+        return session;
+    }
+
+    private CompletableFuture<MetadataResponse> closeSession(Session session) {
+        sessionsByToken.remove(session.getToken());
+        return withToken(session.getToken())
+                .startCall(session.close(), Comparators.min(operationTimeout, CLOSE_TIMEOUT));
     }
 
     private CompletableFuture<MetadataResponse> startCall(MetadataRequest.Builder request, Duration timeout) {
-        var call = new MetadataCall(request, timeout.toNanos(), new CompletableFuture<>());
+        var call =
+                new MetadataCall(request.setToken(token.revealBytes()), timeout.toNanos(), new CompletableFuture<>());
         channel.startCall(call);
         return call.result;
     }

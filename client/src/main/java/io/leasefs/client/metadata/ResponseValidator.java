@@ -34,6 +34,10 @@ final class ResponseValidator {
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
             case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
+            case LIST_TOKENS_AFTER_NAME ->
+                response.hasTokenPage()
+                        && (response.getTokenPage().getTokensCount() > 0
+                                || !response.getTokenPage().getHasMore());
             case GET_STATUS -> response.hasClusterStatus();
             case PING, RENEW_SESSION_ID, CLOSE_SESSION_ID, REPORT_BAD_REPLICA, ADMIN, BODY_NOT_SET -> true;
         };

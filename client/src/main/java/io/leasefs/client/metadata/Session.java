@@ -3,6 +3,7 @@ package io.leasefs.client.metadata;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +28,9 @@ public final class Session {
     private final EventLoop loop;
     private final LeaderChannel channel;
     private final SessionGrant grant;
+    private final Token token;
+    private final Consumer<Session> idleHandler;
+    private final AtomicInteger writerCount = new AtomicInteger();
     private final Consumer<Session> expiryHandler;
 
     /** In ascending order. */
@@ -33,12 +38,22 @@ public final class Session {
 
     private final Deque<MetadataCall> queuedEdits = new ArrayDeque<>();
     private long lastRequestId;
+    private long requestIdAtLastRenewal;
     private EventLoop.Timer renewalTimer;
     private boolean isAdmitting;
     private boolean isClosed;
     private volatile boolean isExpired;
 
-    Session(EventLoop loop, LeaderChannel channel, SessionGrant grant, Consumer<Session> expiryHandler) {
+    /** {@code idleHandler} runs after each renewal interval without an edit or a writer, and may close the session. */
+    Session(
+            EventLoop loop,
+            LeaderChannel channel,
+            SessionGrant grant,
+            Token token,
+            Consumer<Session> expiryHandler,
+            Consumer<Session> idleHandler) {
+        this.token = token;
+        this.idleHandler = idleHandler;
         this.loop = loop;
         this.channel = channel;
         this.grant = grant;
@@ -48,6 +63,19 @@ public final class Session {
 
     public long getChunkSizeBytes() {
         return grant.getChunkSizeBytes();
+    }
+
+    public Token getToken() {
+        return token;
+    }
+
+    /** Reports the end of a writer whose lease this session was granted. */
+    public void removeWriter() {
+        writerCount.decrementAndGet();
+    }
+
+    void addWriter() {
+        writerCount.incrementAndGet();
     }
 
     /** Returns whether the leader has reported that this session, and every lease of it, is gone. */
@@ -77,7 +105,9 @@ public final class Session {
 
     /** Returns whether {@code response} says that this session is gone, and records that. */
     boolean detectExpiry(MetadataResponse response) {
-        if (response.getFailure().getCode() != ErrorCode.SESSION_EXPIRED) {
+        // Revoking a token ends its sessions.
+        ErrorCode code = response.getFailure().getCode();
+        if (code != ErrorCode.SESSION_EXPIRED && code != ErrorCode.UNAUTHENTICATED) {
             return false;
         }
         if (!isExpired) {
@@ -109,6 +139,7 @@ public final class Session {
         long requestId = ++lastRequestId;
         pendingRequestIds.add(requestId);
         call.request
+                .setToken(token.revealBytes())
                 .getEditBuilder()
                 .setSessionId(grant.getSessionId())
                 .setRequestId(requestId)
@@ -140,8 +171,15 @@ public final class Session {
     }
 
     private void renewSession() {
+        if (lastRequestId == requestIdAtLastRenewal && pendingRequestIds.isEmpty() && writerCount.get() == 0) {
+            idleHandler.accept(this);
+        }
+        if (isClosed) {
+            return;
+        }
+        requestIdAtLastRenewal = lastRequestId;
         var call = new MetadataCall(
-                MetadataRequest.newBuilder().setRenewSessionId(grant.getSessionId()),
+                MetadataRequest.newBuilder().setToken(token.revealBytes()).setRenewSessionId(grant.getSessionId()),
                 MetadataCall.NO_TIMEOUT,
                 new CompletableFuture<>());
         call.result.whenComplete((response, error) -> {

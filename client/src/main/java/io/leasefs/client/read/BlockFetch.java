@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches one range below the visible length, extent by extent. A replica that fails is followed by the next at
  * once, and one that is late by a hedged read; the first intact response wins. When the replicas are exhausted, the
- * extent is located again, until the operation timeout. Confined to the group's loop.
+ * extent is located again, which also renews the grant, until the operation timeout. Confined to the group's loop.
  */
 final class BlockFetch implements ClientLoop.Operation {
     /** How often every replica must fail its checksum before the damage is taken to be on disk, not in transit. */
@@ -186,6 +186,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setVersion(extent.version())
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
+                    .setGrant(reader.getLayout().getGrant())
                     .setLength((int) (limitOffset - offset));
             group.getLoop().getReadPool().readPackets(server.getAddress(), request, new ReadListener() {
                 @Override
@@ -213,7 +214,8 @@ final class BlockFetch implements ClientLoop.Operation {
                                         .setFileId(reader.getFileId())
                                         .setChunkIndex(extent.chunkIndex())
                                         .setStorageId(server.getStorageId())));
-            } else if (failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+            } else if (failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE
+                    && failure.getCode() != ErrorCode.GRANT_EXPIRED) {
                 group.getSuspects().recordFailure(server.getStorageId());
             }
             if (equals(round)) {

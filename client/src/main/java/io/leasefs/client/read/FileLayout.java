@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.SealedChunk;
 import java.util.Collection;
@@ -19,8 +20,14 @@ final class FileLayout {
 
     private final TreeMap<Long, Extent> sealedExtents = new TreeMap<>();
     private final TreeMap<Integer, Extent> openExtents = new TreeMap<>();
+    private AccessGrant grant = AccessGrant.getDefaultInstance();
     private volatile long length;
     private volatile boolean isFileOpen;
+
+    /** Returns the grant of the latest chunk list. */
+    AccessGrant getGrant() {
+        return grant;
+    }
 
     long getLength() {
         return length;
@@ -62,6 +69,7 @@ final class FileLayout {
                         (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
             }
         }
+        grant = list.getGrant();
         length = Math.max(length, provenLength);
         isFileOpen = list.getStatus().getIsOpen();
     }

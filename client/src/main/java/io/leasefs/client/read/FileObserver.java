@@ -206,7 +206,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         for (OpenChunk chunk : list.getOpenChunksList()) {
             OpenChunkWatch watch = previousWatches.remove(chunk.getChunkIndex());
             if (watch == null) {
-                watch = new OpenChunkWatch(group, fileId, chunk, this);
+                watch = new OpenChunkWatch(group, fileId, list.getGrant(), chunk, this);
                 backoff.reset();
             }
             watches.put(chunk.getChunkIndex(), watch);

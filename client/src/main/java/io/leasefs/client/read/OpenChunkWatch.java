@@ -2,6 +2,7 @@ package io.leasefs.client.read;
 
 import io.leasefs.protocol.pipeline.QueryStream;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.Progress;
@@ -28,7 +29,7 @@ final class OpenChunkWatch {
     private final @Nullable QueryStream[] streams;
     private EventLoop.@Nullable Timer hedgeTimer;
 
-    OpenChunkWatch(ReaderGroup group, long fileId, OpenChunk chunk, Listener listener) {
+    OpenChunkWatch(ReaderGroup group, long fileId, AccessGrant grant, OpenChunk chunk, Listener listener) {
         this.group = group;
         this.chunk = chunk;
         this.listener = listener;
@@ -37,6 +38,7 @@ final class OpenChunkWatch {
                 .setChunkIndex(chunk.getChunkIndex())
                 .setPipelineId(chunk.getPipelineId())
                 .setWatch(true)
+                .setGrant(grant)
                 .build();
         this.views = new ArrayList<>(Collections.nCopies(chunk.getMembersCount(), ReplicaView.getDefaultInstance()));
         this.streams = new QueryStream[chunk.getMembersCount()];

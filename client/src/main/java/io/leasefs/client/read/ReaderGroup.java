@@ -6,6 +6,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
@@ -22,7 +23,7 @@ public final class ReaderGroup {
     private final SuspectList suspects;
     private final Duration operationTimeout;
     private final long readAheadBytes;
-    private final AdaptiveTimeout hedgeTimeout = new AdaptiveTimeout(Duration.ofMillis(50));
+    private final AdaptiveTimeout hedgeTimeout;
 
     public ReaderGroup(
             ClientLoop loop,
@@ -37,6 +38,18 @@ public final class ReaderGroup {
         this.suspects = suspects;
         this.operationTimeout = operationTimeout;
         this.readAheadBytes = readAheadBytes;
+        this.hedgeTimeout = new AdaptiveTimeout(Duration.ofMillis(50));
+    }
+
+    /** Creates a view of {@code parent} whose readers present {@code token}. */
+    public ReaderGroup(ReaderGroup parent, Token token) {
+        this.loop = parent.loop;
+        this.metadata = parent.metadata.withToken(token);
+        this.readAheadBudget = parent.readAheadBudget;
+        this.suspects = parent.suspects;
+        this.operationTimeout = parent.operationTimeout;
+        this.readAheadBytes = parent.readAheadBytes;
+        this.hedgeTimeout = parent.hedgeTimeout;
     }
 
     /** Returns a reader that knows the file's visible length. Any thread may call it. */
@@ -66,8 +79,10 @@ public final class ReaderGroup {
     /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
     public CompletableFuture<InodeStatus> resolveStatus(long fileId, Duration timeout) {
         return loop.submit(result -> {
-            ListChunks.Builder request =
-                    ListChunks.newBuilder().setFileId(fileId).setMaxChunkCount(1);
+            ListChunks.Builder request = ListChunks.newBuilder()
+                    .setFileId(fileId)
+                    .setMaxChunkCount(1)
+                    .setIsStatusOnly(true);
             FileObserver.observeUntil(
                     this,
                     new FileLayout(),

@@ -102,7 +102,9 @@ final class ChunkCreator {
                     chunk.getMembers()
                             .forEach(member -> pipeline.addMembersBuilder().setStorageId(member.getStorageId()));
                 });
-        allocation = group.getMetadata().callLeader(MetadataRequest.newBuilder().setAllocate(request));
+        allocation = group.getMetadata()
+                .withToken(lease.session().getToken())
+                .callLeader(MetadataRequest.newBuilder().setAllocate(request));
         group.getLoop().handleResult(allocation, response -> startAttempt(response.getPipeline()), error -> {
             allocation = null;
             reportFailure(error);
@@ -169,6 +171,7 @@ final class ChunkCreator {
                     .setAttempt(++lastAttemptNumber)
                     .setPipelineId(loop.getRandom().nextLong() | 1)
                     .addAllMembers(pipeline.getMembersList())
+                    .setGrant(pipeline.getGrant())
                     .setCapacityBytes(lease.session().getChunkSizeBytes())
                     .build()));
             listener.onCreatorIdle();

@@ -7,6 +7,7 @@ import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -55,9 +56,10 @@ public final class WriterGroup {
     }
 
     /** Applies a create or append edit, and returns the writer of the lease that it grants. */
-    public CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
+    public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
         var result = new CompletableFuture<AsyncWriter>();
-        CompletableFuture<MetadataClient.EditOutcome> outcome = metadata.applyEdit(edit);
+        CompletableFuture<MetadataClient.EditOutcome> outcome =
+                metadata.withToken(token).applyEdit(edit);
         outcome.whenComplete((value, error) -> {
             if (error != null) {
                 result.completeExceptionally(error);
@@ -161,6 +163,7 @@ public final class WriterGroup {
     private void startWriter(String path, MetadataClient.EditOutcome outcome, CompletableFuture<AsyncWriter> result) {
         var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path);
         writers.add(writer);
+        writer.getCloseResult().whenComplete((value, error) -> outcome.session().removeWriter());
         loop.addOperation(writer);
         writer.checkSession();
         var asyncWriter = new AsyncWriter(loop, writer);

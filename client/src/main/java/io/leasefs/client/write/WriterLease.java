@@ -10,11 +10,15 @@ import io.leasefs.protocol.wire.FileLease;
 record WriterLease(Session session, FileLease lease) {
     /** Returns whether {@code error} ends the stream: the lease is gone, or the log's state is no longer known. */
     static boolean isFatal(LeaseFsException error) {
-        return error.getCode() == ErrorCode.LEASE_LOST || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+        return error.getCode() == ErrorCode.LEASE_LOST || isSessionGone(error);
     }
 
-    /** A background edit's outcome is unknown only if its session is gone, and with it the lease. */
     static LeaseFsException toStreamFailure(LeaseFsException error) {
-        return error.getCode() == ErrorCode.OUTCOME_UNKNOWN ? MetadataClient.createLeaseLost() : error;
+        return isSessionGone(error) ? MetadataClient.createLeaseLost() : error;
+    }
+
+    /** A background edit's outcome is unknown only if its session is gone, and a token's revocation ends it too. */
+    private static boolean isSessionGone(LeaseFsException error) {
+        return error.getCode() == ErrorCode.OUTCOME_UNKNOWN || error.getCode() == ErrorCode.UNAUTHENTICATED;
     }
 }

@@ -136,7 +136,8 @@ public final class PropertiesFile {
         }
     }
 
-    private static String readText(Path path) throws ConfigException {
+    /** Reads a small UTF-8 file, without its byte order mark. */
+    public static String readText(Path path) throws ConfigException {
         byte[] bytes;
         try (InputStream input = Files.newInputStream(path)) {
             bytes = input.readNBytes(MAX_FILE_BYTES + 1);

@@ -39,6 +39,8 @@ public class LeaseFsException extends IOException {
             case LEASE_LOST -> new LeaseLostException(failure);
             case NO_SPACE -> new NoSpaceException(failure);
             case OUTCOME_UNKNOWN -> new OutcomeUnknownException(failure);
+            case UNAUTHENTICATED -> new UnauthenticatedException(failure);
+            case PERMISSION_DENIED -> new PermissionDeniedException(failure);
             default -> new LeaseFsException(failure);
         };
     }

@@ -1,0 +1,25 @@
+package io.leasefs.metadata.access;
+
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.wire.FileLease;
+
+/** One requirement of a request. Every request except a ping also needs a valid token. */
+public sealed interface Access {
+    /** The token has {@code permission}, and one of its prefixes covers {@code path}. */
+    record ToPath(Permission permission, String path) implements Access {}
+
+    /** The same for the current path of a file. */
+    record ToFile(Permission permission, long fileId) implements Access {}
+
+    /** The token's prefixes cover {@code path}, with any permission. */
+    record ToPathStatus(String path) implements Access {}
+
+    /** The same for the current path of a file. */
+    record ToFileStatus(long fileId) implements Access {}
+
+    /** The token opened the session. */
+    record ToSession(long sessionId) implements Access {}
+
+    /** The token opened the session that holds the lease. */
+    record ToLease(FileLease lease) implements Access {}
+}

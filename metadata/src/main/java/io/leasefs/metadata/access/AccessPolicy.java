@@ -1,0 +1,78 @@
+package io.leasefs.metadata.access;
+
+import static io.leasefs.protocol.security.Permission.ADMIN;
+import static io.leasefs.protocol.security.Permission.READ;
+import static io.leasefs.protocol.security.Permission.WRITE;
+
+import io.leasefs.metadata.access.Access.ToFile;
+import io.leasefs.metadata.access.Access.ToFileStatus;
+import io.leasefs.metadata.access.Access.ToLease;
+import io.leasefs.metadata.access.Access.ToPath;
+import io.leasefs.metadata.access.Access.ToPathStatus;
+import io.leasefs.metadata.access.Access.ToSession;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.ListChunks;
+import io.leasefs.protocol.wire.MetadataRequest;
+import java.util.List;
+
+/**
+ * Declares the access that each metadata request requires. The switches have no default, so a new request does not
+ * compile until it is listed, and an unknown one is refused. Every {@code AdminRequest} requires {@code ADMIN}.
+ */
+public final class AccessPolicy {
+    private static final List<Access> ANY_TOKEN = List.of();
+    private static final List<Access> ADMINISTRATOR = List.of(new ToPath(ADMIN, "/"));
+
+    private AccessPolicy() {}
+
+    /** Returns the requirements of {@code request}, all of which must hold. */
+    public static List<Access> listRequiredAccess(MetadataRequest request) throws LeaseFsException {
+        return switch (request.getBodyCase()) {
+            // A status names files and servers only to a token that may read "/".
+            case PING, OPEN_SESSION, GET_STATUS -> ANY_TOKEN;
+            case RENEW_SESSION_ID -> List.of(new ToSession(request.getRenewSessionId()));
+            case CLOSE_SESSION_ID -> List.of(new ToSession(request.getCloseSessionId()));
+            case EDIT -> listEditAccess(request.getEdit());
+            case STAT_PATH -> List.of(new ToPathStatus(request.getStatPath()));
+            case LIST -> List.of(new ToPath(READ, request.getList().getPath()));
+            case LIST_CHUNKS -> List.of(getChunkListAccess(request.getListChunks()));
+            case ALLOCATE -> List.of(new ToLease(request.getAllocate().getLease()));
+            case REPORT_BAD_REPLICA ->
+                List.of(new ToFile(READ, request.getReportBadReplica().getFileId()));
+            case ADMIN, LIST_TOKENS_AFTER_NAME -> ADMINISTRATOR;
+            case BODY_NOT_SET ->
+                throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known type");
+        };
+    }
+
+    /** A prefix covers a whole subtree, so a rename or a recursive delete needs no check below its paths. */
+    private static List<Access> listEditAccess(EditRequest edit) throws LeaseFsException {
+        Access session = new ToSession(edit.getSessionId());
+        return switch (edit.getOperationCase()) {
+            case MAKE_DIRECTORY ->
+                List.of(session, new ToPath(WRITE, edit.getMakeDirectory().getPath()));
+            case CREATE -> List.of(session, new ToPath(WRITE, edit.getCreate().getPath()));
+            case APPEND_PATH -> List.of(session, new ToPath(WRITE, edit.getAppendPath()));
+            case RENAME ->
+                List.of(
+                        session,
+                        new ToPath(WRITE, edit.getRename().getSourcePath()),
+                        new ToPath(WRITE, edit.getRename().getTargetPath()));
+            case DELETE -> List.of(session, new ToPath(WRITE, edit.getDelete().getPath()));
+            case RECOVER_PATH -> List.of(session, new ToPath(WRITE, edit.getRecoverPath()));
+            // The state machine checks that the session holds the lease.
+            case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of(session);
+            case OPERATION_NOT_SET ->
+                throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
+        };
+    }
+
+    private static Access getChunkListAccess(ListChunks request) {
+        if (request.getIsStatusOnly()) {
+            return request.hasFileId() ? new ToFileStatus(request.getFileId()) : new ToPathStatus(request.getPath());
+        }
+        return request.hasFileId() ? new ToFile(READ, request.getFileId()) : new ToPath(READ, request.getPath());
+    }
+}
