@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.IdCounters;
@@ -33,6 +34,7 @@ public final class MetadataState {
     private final OpenFileIndex openFiles = new OpenFileIndex();
     private final List<StateListener> listeners = new ArrayList<>(List.of(openFiles));
     private final SessionTable sessions = new SessionTable();
+    private final TokenTable tokens = new TokenTable();
     private final IdAllocator idAllocator;
     private final Namespace namespace;
     private final FileEditor fileEditor;
@@ -48,6 +50,7 @@ public final class MetadataState {
         fileEditor = new FileEditor(namespace, idAllocator);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
+        header.getTokensList().forEach(tokens::loadToken);
     }
 
     /** Returns the state before the first entry: an empty root directory. */
@@ -79,6 +82,7 @@ public final class MetadataState {
                 .setAppliedIndex(appliedIndex)
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
+                .addAllTokens(tokens.listTokens(""))
                 .build();
         return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());
     }
@@ -107,6 +111,10 @@ public final class MetadataState {
 
     public SessionTable getSessions() {
         return sessions;
+    }
+
+    public TokenTable getTokens() {
+        return tokens;
     }
 
     public ChunkServerTable getChunkServers() {
@@ -151,13 +159,16 @@ public final class MetadataState {
                 });
             }
             case OPEN_SESSION -> {
+                tokens.checkSessionOwner(edit.getOwnerTokenHash());
                 long sessionId = idAllocator.allocateSessionId();
-                sessions.openSession(sessionId);
+                sessions.openSession(sessionId, edit.getOwnerTokenHash());
                 return MetadataResponse.newBuilder()
                         .setSession(SessionGrant.newBuilder().setSessionId(sessionId))
                         .build();
             }
             case END_SESSION_ID -> endSession(edit.getEndSessionId());
+            case CREATE_TOKEN -> tokens.createToken(edit.getCreateToken());
+            case REVOKE_TOKEN_HASH -> revokeToken(edit.getRevokeTokenHash());
             case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
             case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
             case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer());
@@ -216,6 +227,14 @@ public final class MetadataState {
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
         }
         return EMPTY_EDIT_RESULT;
+    }
+
+    private void revokeToken(ByteString secretHash) {
+        if (tokens.removeToken(secretHash)) {
+            for (long sessionId : sessions.listOwnedSessionIds(secretHash)) {
+                endSession(sessionId);
+            }
+        }
     }
 
     private void endSession(long sessionId) {

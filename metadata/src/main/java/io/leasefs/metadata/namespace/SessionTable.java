@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.SessionRecord;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -9,6 +10,7 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +40,21 @@ public final class SessionTable {
         }
     }
 
-    void openSession(long sessionId) {
-        sessions.put(sessionId, new Session());
+    /** Returns the hash of the token that opened the session, which is empty for the root token. */
+    public ByteString getOwnerTokenHash(long sessionId) throws LeaseFsException {
+        checkSession(sessionId);
+        return sessions.get(sessionId).ownerTokenHash;
+    }
+
+    long[] listOwnedSessionIds(ByteString ownerTokenHash) {
+        return sessions.long2ObjectEntrySet().stream()
+                .filter(entry -> entry.getValue().ownerTokenHash.equals(ownerTokenHash))
+                .mapToLong(Long2ObjectMap.Entry::getLongKey)
+                .toArray();
+    }
+
+    void openSession(long sessionId, ByteString ownerTokenHash) {
+        sessions.put(sessionId, new Session(ownerTokenHash));
     }
 
     /** Returns whether the session was open. */
@@ -87,7 +102,7 @@ public final class SessionTable {
                 record.getRequestIdsCount() == record.getResponsesCount(),
                 "session %s has columns of different lengths",
                 record.getSessionId());
-        var session = new Session();
+        var session = new Session(record.getOwnerTokenHash());
         session.lowestPendingRequestId = record.getLowestPendingRequestId();
         for (int index = 0; index < record.getRequestIdsCount(); index++) {
             session.responses.put(record.getRequestIds(index), record.getResponses(index));
@@ -97,10 +112,15 @@ public final class SessionTable {
 
     private static final class Session {
         final Long2ObjectAVLTreeMap<MetadataResponse> responses = new Long2ObjectAVLTreeMap<>();
+        final ByteString ownerTokenHash;
         long lowestPendingRequestId;
 
         @Nullable
         SessionRecord cachedRecord;
+
+        Session(ByteString ownerTokenHash) {
+            this.ownerTokenHash = ownerTokenHash;
+        }
 
         void recordResponse(long requestId, MetadataResponse response, long lowestPendingId) {
             cachedRecord = null;
@@ -115,6 +135,7 @@ public final class SessionTable {
             if (cachedRecord == null) {
                 cachedRecord = SessionRecord.newBuilder()
                         .setSessionId(sessionId)
+                        .setOwnerTokenHash(ownerTokenHash)
                         .setLowestPendingRequestId(lowestPendingRequestId)
                         .addAllRequestIds(responses.keySet())
                         .addAllResponses(responses.values())

@@ -20,12 +20,16 @@ import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.TokenPage;
+import io.leasefs.protocol.wire.TokenRecord;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.Iterator;
 
 /** Answers reads from the applied state, each in bounded time. The caller has passed a read barrier. */
 final class NamespaceReader {
     private static final int MAX_PAGE_ENTRIES = 1000;
     private static final int MAX_PAGE_CHUNKS = 512;
+    private static final int MAX_TOKEN_PAGE_BYTES = 128 << 10;
 
     /** A page with health ends once it has examined this many chunks. */
     private static final int MAX_HEALTH_CHUNKS = 20_000;
@@ -93,6 +97,19 @@ final class NamespaceReader {
         }
         file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(chunk)));
         return list.build();
+    }
+
+    TokenPage listTokens(String startAfterName) {
+        Iterator<TokenRecord> tokens =
+                state.getTokens().listTokens(startAfterName).iterator();
+        TokenPage.Builder page = TokenPage.newBuilder();
+        int pageBytes = 0;
+        while (tokens.hasNext() && pageBytes < MAX_TOKEN_PAGE_BYTES) {
+            TokenRecord token = tokens.next();
+            page.addTokens(token);
+            pageBytes += token.getSerializedSize();
+        }
+        return page.setHasMore(tokens.hasNext()).build();
     }
 
     private OpenChunk describeOpenChunk(AddChunk chunk) {

@@ -91,7 +91,11 @@ final class RequestHandler {
                 callback.accept(Responses.SUCCESS);
             }
             case ADMIN -> runAfterBarrier(callback, () -> storage.runAdminCommand(request.getAdmin(), callback));
-            case GET_STATUS, LIST_TOKENS_AFTER_NAME, BODY_NOT_SET ->
+            case LIST_TOKENS_AFTER_NAME ->
+                answerRead(
+                        callback,
+                        response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
+            case GET_STATUS, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
         }

@@ -50,6 +50,10 @@ final class AdminCommands {
                     repair.deleteUnknownReplicas();
                     callback.accept(Responses.SUCCESS);
                 }
+                case CREATE_TOKEN ->
+                    scope.proposeEdit(Edit.newBuilder().setCreateToken(request.getCreateToken()), callback);
+                case REVOKE_TOKEN_HASH ->
+                    scope.proposeEdit(Edit.newBuilder().setRevokeTokenHash(request.getRevokeTokenHash()), callback);
                 case DECOMMISSION_SERVER_NAME ->
                     setDecommission(
                             request.getDecommissionServerName(),

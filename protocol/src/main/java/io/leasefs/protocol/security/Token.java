@@ -18,6 +18,8 @@ public final class Token {
     /** The token of a caller without credentials. */
     public static final Token NONE = new Token(ByteString.EMPTY);
 
+    public static final int HASH_BYTES = 32;
+
     private static final String PREFIX = "leasefs_";
     private static final int SECRET_BYTES = 32;
     private static final Pattern SYNTAX = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");

@@ -1,0 +1,128 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.TokenRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens that administrators have created. It holds their hashes, and no secret. */
+public final class TokenTable {
+    /** The name of the token in a cluster's credentials, which is not in this table. */
+    public static final String ROOT_TOKEN_NAME = "root";
+
+    private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:@-]{0,127}");
+    private static final int MAX_PREFIX_COUNT = 64;
+
+    /** About 600,000 tokens with one prefix each. The table is part of an image's first block. */
+    private static final long MAX_TOTAL_BYTES = 64 << 20;
+
+    /** A token with its parsed prefixes. */
+    public record TokenEntry(TokenRecord record, List<FilePath> prefixes) {
+        public static TokenEntry parseRecord(TokenRecord record) throws LeaseFsException {
+            var prefixes = new ArrayList<FilePath>();
+            for (String prefix : record.getPathPrefixesList()) {
+                prefixes.add(FilePath.parse(prefix));
+            }
+            return new TokenEntry(record, List.copyOf(prefixes));
+        }
+
+        public boolean coversPath(FilePath path) {
+            for (FilePath prefix : prefixes) {
+                if (path.startsWith(prefix)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private final NavigableMap<String, TokenRecord> recordsByName = new TreeMap<>();
+    private final Map<ByteString, TokenEntry> entriesByHash = new HashMap<>();
+    private long totalBytes;
+
+    TokenTable() {}
+
+    public @Nullable TokenEntry findToken(ByteString secretHash) {
+        return entriesByHash.get(secretHash);
+    }
+
+    /** Returns a view of the tokens whose names follow {@code startAfterName}, in name order. */
+    public Collection<TokenRecord> listTokens(String startAfterName) {
+        return recordsByName.tailMap(startAfterName, false).values();
+    }
+
+    void createToken(TokenRecord record) throws LeaseFsException {
+        TokenEntry entry = TokenEntry.parseRecord(record);
+        checkRecord(
+                NAME_SYNTAX.matcher(record.getName()).matches(),
+                "a token's name has 1 to 128 ASCII letters, digits or characters of \"._:@-\", and starts with a letter or digit");
+        checkRecord(record.getSecretHash().size() == Token.HASH_BYTES, "secret_hash is not a SHA-256 hash");
+        checkRecord(
+                record.getPathPrefixesCount() >= 1 && record.getPathPrefixesCount() <= MAX_PREFIX_COUNT,
+                "a token has 1 to " + MAX_PREFIX_COUNT + " path prefixes");
+        checkRecord(record.getCanRead() || record.getCanWrite(), "a token needs at least one permission");
+        checkRecord(
+                !record.getCanAdminister()
+                        || (record.getCanRead()
+                                && record.getCanWrite()
+                                && entry.prefixes().stream().allMatch(FilePath::isRoot)),
+                "an admin token can create any other token, so its only path prefix must be /");
+        if (record.equals(recordsByName.get(record.getName()))) {
+            return;
+        }
+        if (recordsByName.containsKey(record.getName())
+                || record.getName().equals(ROOT_TOKEN_NAME)
+                || entriesByHash.containsKey(record.getSecretHash())) {
+            throw LeaseFsException.create(ErrorCode.ALREADY_EXISTS, "token \"%s\" already exists", record.getName());
+        }
+        if (totalBytes + record.getSerializedSize() > MAX_TOTAL_BYTES) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE, "the tokens would exceed %d bytes; revoke unused ones", MAX_TOTAL_BYTES);
+        }
+        totalBytes += record.getSerializedSize();
+        recordsByName.put(record.getName(), record);
+        entriesByHash.put(record.getSecretHash(), entry);
+    }
+
+    void loadToken(TokenRecord record) {
+        try {
+            createToken(record);
+        } catch (LeaseFsException error) {
+            throw new IllegalArgumentException(error.getMessage(), error);
+        }
+    }
+
+    /** Returns whether the token existed. */
+    boolean removeToken(ByteString secretHash) {
+        TokenEntry entry = entriesByHash.remove(secretHash);
+        if (entry != null) {
+            recordsByName.remove(entry.record().getName());
+            totalBytes -= entry.record().getSerializedSize();
+        }
+        return entry != null;
+    }
+
+    /** Refuses a session of a token that was revoked after the leader accepted the request. */
+    void checkSessionOwner(ByteString ownerTokenHash) throws LeaseFsException {
+        if (!ownerTokenHash.isEmpty() && !entriesByHash.containsKey(ownerTokenHash)) {
+            throw LeaseFsException.create(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+        }
+    }
+
+    private static void checkRecord(boolean isValid, String requirement) throws LeaseFsException {
+        if (!isValid) {
+            throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "%s", requirement);
+        }
+    }
+}
