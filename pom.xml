@@ -18,6 +18,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>http</module>
+    <module>gateway</module>
     <module>metadata</module>
     <module>chunkserver</module>
     <module>hadoop</module>

@@ -19,6 +19,7 @@ import io.leasefs.cli.file.RemoveCommand;
 import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
+import io.leasefs.cli.node.GatewayCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
 import io.leasefs.cli.record.RecordCommand;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ public final class Main {
             HadoopClasspathCommand.class,
             MetadataServerCommand.class,
             ChunkServerCommand.class,
+            GatewayCommand.class,
             AdminCommand.class,
             BenchHelpEntry.class);
 

@@ -68,9 +68,18 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
 
     /** Returns the nodes of one role. The metadata servers have the first ports. */
     List<LocalNode> createNodes(Role role) {
-        boolean isMetadata = role == Role.METADATA;
-        int firstPort = settings.basePort() + (isMetadata ? 0 : settings.metadataServerCount());
-        return IntStream.range(0, isMetadata ? settings.metadataServerCount() : settings.chunkServerCount())
+        int firstPort = settings.basePort()
+                + switch (role) {
+                    case METADATA -> 0;
+                    case CHUNK -> settings.metadataServerCount();
+                    case GATEWAY -> settings.metadataServerCount() + settings.chunkServerCount();
+                };
+        int nodeCount = switch (role) {
+            case METADATA -> settings.metadataServerCount();
+            case CHUNK -> settings.chunkServerCount();
+            case GATEWAY -> settings.gatewayCount();
+        };
+        return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new LocalNode(path, role, index + 1, firstPort + index))
                 .toList();
     }
@@ -113,7 +122,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         if (node.getRole() == Role.METADATA) {
             properties.put(DATA_DIRECTORY, dataDirectory.toString());
             properties.putAll(settings.toPolicyProperties());
-        } else {
+        } else if (node.getRole() == Role.CHUNK) {
             properties.put(NAME, node.getName());
             properties.put(STORE, settings.storeType().toString());
             properties.put(FAILURE_DOMAIN, node.getName());

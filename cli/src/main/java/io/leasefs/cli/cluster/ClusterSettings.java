@@ -25,18 +25,22 @@ public record ClusterSettings(
         int diskCount,
         int basePort,
         MetadataSettings policy,
-        StoreType storeType) {
+        StoreType storeType,
+        int gatewayCount) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
+    static final String GATEWAYS = "gateways";
     static final String DISKS = "disks";
     static final String BASE_PORT = "base.port";
 
     private static final int MAX_CHUNK_SERVER_COUNT = 1000;
+    private static final int MAX_GATEWAY_COUNT = 16;
     private static final int MAX_DISK_COUNT = 64;
 
+    /** Has no gateway. {@code cluster start} adds one. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -46,27 +50,30 @@ public record ClusterSettings(
                 metadataServerCount);
         checkRange("the number of chunk servers", chunkServerCount, Protocols.REPLICA_COUNT, MAX_CHUNK_SERVER_COUNT);
         checkRange("the number of disks", diskCount, 1, MAX_DISK_COUNT);
-        checkRange("the base port", basePort, 0, 65_536 - metadataServerCount - chunkServerCount);
+        checkRange("the number of gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
+        checkRange("the base port", basePort, 0, 65_536 - metadataServerCount - chunkServerCount - gatewayCount);
     }
 
     public int getNodeCount() {
-        return metadataServerCount + chunkServerCount;
+        return metadataServerCount + chunkServerCount + gatewayCount;
     }
 
     public ClusterSettings withMetadataServerCount(int count) {
-        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy, storeType);
+        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
-        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy, storeType);
+        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount);
     }
 
     public ClusterSettings withDiskCount(int count) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, count, basePort, policy, storeType);
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, count, basePort, policy, storeType, gatewayCount);
     }
 
     public ClusterSettings withBasePort(int port) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, port, policy, storeType);
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, diskCount, port, policy, storeType, gatewayCount);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -90,11 +97,18 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withPolicy(MetadataSettings newPolicy) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType);
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType, gatewayCount);
     }
 
     public ClusterSettings withStoreType(StoreType type) {
-        return new ClusterSettings(metadataServerCount, chunkServerCount, diskCount, basePort, policy, type);
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, diskCount, basePort, policy, type, gatewayCount);
+    }
+
+    public ClusterSettings withGatewayCount(int count) {
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, count);
     }
 
     static ClusterSettings readFrom(Path path, PropertiesFile file) throws ConfigException {
@@ -105,7 +119,8 @@ public record ClusterSettings(
                     file.getValue(DISKS, Integer::parseInt),
                     file.getValue(BASE_PORT, Integer::parseInt),
                     NodeConfigFiles.readMetadataSettings(file),
-                    file.getValue(NodeConfigFiles.STORE, StoreType::parseName));
+                    file.getValue(NodeConfigFiles.STORE, StoreType::parseName),
+                    file.getValue(GATEWAYS, Integer::parseInt));
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
@@ -116,6 +131,7 @@ public record ClusterSettings(
         return ImmutableMap.<String, String>builder()
                 .put(METADATA_SERVERS, Integer.toString(metadataServerCount))
                 .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
+                .put(GATEWAYS, Integer.toString(gatewayCount))
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
                 .put(NodeConfigFiles.STORE, storeType.toString())

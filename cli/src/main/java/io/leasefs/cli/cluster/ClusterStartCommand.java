@@ -23,6 +23,9 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     @Option(names = "--chunk-servers", paramLabel = "N", description = "At least 3 (default: 6).")
     Optional<Integer> chunkServerCount = Optional.empty();
 
+    @Option(names = "--gateways", paramLabel = "N", description = "HTTP gateways (default: 1).")
+    Optional<Integer> gatewayCount = Optional.empty();
+
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
 
@@ -60,7 +63,7 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     LocalCluster openCluster() throws IOException {
         return ClusterDirectory.containsCluster(directory)
                 ? LocalCluster.open(directory)
-                : LocalCluster.create(directory, applyOptions(ClusterSettings.DEFAULT));
+                : LocalCluster.create(directory, applyOptions(ClusterSettings.DEFAULT.withGatewayCount(1)));
     }
 
     @Override
@@ -73,6 +76,10 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                 stoppedCount, cluster.getNodes().size(), cluster.getDirectory());
         cluster.start();
         stdout.printLine("The cluster is ready. Client configuration: %s", cluster.getClientConfigFile());
+        Optional<String> gatewayUrl = cluster.findGatewayUrl();
+        if (gatewayUrl.isPresent()) {
+            stdout.printLine("HTTP gateway: %s", gatewayUrl.get());
+        }
     }
 
     private void checkOptionsMatch(ClusterSettings savedSettings) {
@@ -95,7 +102,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     diskCount.orElse(defaults.diskCount()),
                     basePort.filter(port -> port != 0).orElse(defaults.basePort()),
                     defaults.policy(),
-                    storeName.map(StoreType::parseName).orElse(defaults.storeType()));
+                    storeName.map(StoreType::parseName).orElse(defaults.storeType()),
+                    gatewayCount.orElse(defaults.gatewayCount()));
             settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
             settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);
             settings = deadServerTimeout.map(settings::withDeadServerTimeout).orElse(settings);

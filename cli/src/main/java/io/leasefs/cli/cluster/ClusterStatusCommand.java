@@ -23,14 +23,15 @@ final class ClusterStatusCommand extends ClusterCommand.DirectoryCommand {
                 .map(node -> new NodeState(node, node.findPid(), leader.equals(Optional.of(node))))
                 .toList();
         if (isJson) {
-            stdout.printJson(json -> writeFields(json, states));
+            stdout.printJson(json -> writeFields(json, cluster, states));
         } else {
             printTable(states);
         }
     }
 
-    private static void writeFields(JsonGenerator json, List<NodeState> states) throws IOException {
-        json.writeNullField("gateway_url");
+    private static void writeFields(JsonGenerator json, LocalCluster cluster, List<NodeState> states)
+            throws IOException {
+        json.writeStringField("gateway_url", cluster.findGatewayUrl().orElse(null));
         json.writeArrayFieldStart("nodes");
         for (NodeState state : states) {
             json.writeStartObject();

@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterDirectory directory;
     private final List<LocalNode> metadataServers;
     private final List<LocalNode> chunkServers;
+    private final List<LocalNode> gateways;
     private final boolean isTemporary;
     private final @Nullable PortRange reservedPorts;
     private final Thread shutdownHook = new Thread(this::destroyOnShutdown, "destroy-cluster");
@@ -42,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
         this.directory = directory;
         this.metadataServers = directory.createNodes(Role.METADATA);
         this.chunkServers = directory.createNodes(Role.CHUNK);
+        this.gateways = directory.createNodes(Role.GATEWAY);
         this.isTemporary = isTemporary;
         this.reservedPorts = reservedPorts;
     }
@@ -125,10 +127,20 @@ public final class LocalCluster implements AutoCloseable {
         return chunkServers;
     }
 
+    public List<LocalNode> getGateways() {
+        return gateways;
+    }
+
+    /** Returns the URL of the first gateway, without a trailing slash. */
+    public Optional<String> findGatewayUrl() {
+        return gateways.stream().findFirst().map(gateway -> "http://" + gateway.getAddress());
+    }
+
     public List<LocalNode> getNodes() {
         return ImmutableList.<LocalNode>builder()
                 .addAll(metadataServers)
                 .addAll(chunkServers)
+                .addAll(gateways)
                 .build();
     }
 
@@ -147,7 +159,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts {@code node} unless it is running, and formats its data directory if that is empty or missing. Returns
-     * when a metadata server answers, with or without a leader, or when a chunk server has registered at the leader.
+     * when a gateway listens, when a metadata server answers, with or without a leader, or when a chunk server has registered at the leader.
      */
     public void startNode(LocalNode node) throws IOException {
         startNodes(List.of(node));
@@ -281,6 +293,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private static boolean isNodeReady(LocalNode node, StatusSurvey survey) {
+        if (node.getRole() == Role.GATEWAY) {
+            return true;
+        }
         if (node.getRole() == Role.METADATA) {
             return survey.hasAnswerFrom(node.getAddress());
         }

@@ -27,8 +27,15 @@ public final class LocalNode {
     private static final int LOG_TAIL_LINE_COUNT = 5;
 
     public enum Role {
-        METADATA,
-        CHUNK;
+        METADATA("metadata-server"),
+        CHUNK("chunk-server"),
+        GATEWAY("gateway");
+
+        private final String commandName;
+
+        Role(String commandName) {
+            this.commandName = commandName;
+        }
 
         @Override
         public String toString() {
@@ -62,7 +69,7 @@ public final class LocalNode {
         return PortRange.LOOPBACK_HOST + ":" + port;
     }
 
-    /** Returns the directory with all stored state. A chunk server's disks are its subdirectories. */
+    /** Returns the directory with all stored state. A chunk server's disks are its subdirectories, and a gateway's is empty. */
     public Path getDataDirectory() {
         return clusterDirectory.resolve("data").resolve(name);
     }
@@ -141,6 +148,7 @@ public final class LocalNode {
      */
     void spawnProcess(boolean shouldExitWithCaller) throws IOException {
         Files.createDirectories(getRunDirectory());
+        Files.createDirectories(getDataDirectory());
         Files.createDirectories(getLogFile().getParent());
         FileLocks.runWithLock(getRunDirectory().resolve("lock"), () -> {
             if (!isRunning()) {
@@ -189,7 +197,10 @@ public final class LocalNode {
 
     private ProcessBuilder createProcessBuilder(boolean shouldExitWithCaller) {
         ProcessBuilder builder = Launcher.createProcessBuilder(
-                role + "-server", "--config", getConfigFile().toString(), "--format");
+                role.commandName, "--config", getConfigFile().toString());
+        if (role != Role.GATEWAY) {
+            builder.command().add("--format");
+        }
         // The child is not a process group leader, so setsid execs without forking and the pid is the JVM's.
         builder.command().addFirst("setsid");
         if (shouldExitWithCaller) {

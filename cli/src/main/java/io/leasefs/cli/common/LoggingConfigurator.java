@@ -16,7 +16,8 @@ import java.util.List;
  * every command would have to parse. An explicit Logback configuration file replaces it.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
-    private static final List<String> VERBOSE_LIBRARIES = List.of("com.alipay", "io.grpc", "io.netty");
+    private static final List<String> VERBOSE_LIBRARIES =
+            List.of("com.alipay", "io.grpc", "io.netty", "org.eclipse.jetty");
 
     @Override
     public ExecutionStatus configure(LoggerContext context) {

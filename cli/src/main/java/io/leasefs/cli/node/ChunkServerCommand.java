@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 
 @Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
-public final class ChunkServerCommand extends NodeCommand {
+public final class ChunkServerCommand extends StorageNodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);

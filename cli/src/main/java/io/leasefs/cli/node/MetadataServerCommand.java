@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 
 @Command(name = "metadata-server", description = "Run the metadata server that --config describes, in the foreground.")
-public final class MetadataServerCommand extends NodeCommand {
+public final class MetadataServerCommand extends StorageNodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);

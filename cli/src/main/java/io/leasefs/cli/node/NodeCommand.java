@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until the process gets SIGTERM or SIGINT. */
 public abstract class NodeCommand extends Subcommand {
@@ -16,11 +15,6 @@ public abstract class NodeCommand extends Subcommand {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
-
-    @Option(
-            names = "--format",
-            description = "Format each empty or missing data directory before starting. Formatted ones are kept.")
-    boolean shouldFormat;
 
     abstract AutoCloseable startNode(Path configFile) throws IOException;
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         name = "record",
         description = {
             "Record stdin, and print the acknowledged length after each flush.",
-            "The end of input or SIGTERM closes the file with everything that was read."
+            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM discards a partial frame or fragment of MPEG-TS or fragmented MP4."
         })
 public final class RecordCommand extends ClientCommand {
     private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);
@@ -33,7 +33,10 @@ public final class RecordCommand extends ClientCommand {
     @Option(names = "--append", description = "Continue an existing, closed file.")
     boolean shouldAppend;
 
-    @Option(names = "--flush-interval", paramLabel = "TIME", description = "Flush at this interval (default: 1s).")
+    @Option(
+            names = "--flush-interval",
+            paramLabel = "TIME",
+            description = "Flush at this interval, up to the last container boundary (default: 1s).")
     Optional<Duration> flushInterval = Optional.empty();
 
     @Option(
@@ -66,6 +69,8 @@ public final class RecordCommand extends ClientCommand {
             Uninterruptibles.joinUninterruptibly(commandThread);
         }));
         LeaseFsOutputStream output = openOutput(client);
+        // Keeps the leader off the first flush's path too. If this fails, so does that flush.
+        output.reserveChunksAsync();
         if (flushBytes.isPresent()) {
             recorder.recordBySize(output, flushBytes.get());
         } else {

@@ -3,6 +3,8 @@ package io.leasefs.cli.record;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.recording.RecordingWriter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -15,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one input to one file. The calling thread reads and writes, a timer thread starts flushes, and a printer
@@ -28,8 +31,10 @@ final class Recorder {
     private final StandardOutput stdout;
     private final ExecutorService printer = Executors.newSingleThreadExecutor();
     private final Semaphore flushPermits = new Semaphore(MAX_PENDING_FLUSH_COUNT);
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private long printedLength = -1;
-    private long lastFlushPosition;
+    private boolean hasInputEnded;
+    private @Nullable IOException inputError;
 
     Recorder(ReadableByteChannel input, StandardOutput stdout) {
         this.input = input;
@@ -37,21 +42,31 @@ final class Recorder {
     }
 
     void recordBySize(LeaseFsOutputStream output, long flushBytes) throws IOException {
-        copyInput(output, flushBytes);
-        closeOutput(output);
+        long unflushedBytes = 0;
+        while (readInput((int) Math.min(BUFFER_BYTES, flushBytes - unflushedBytes))) {
+            unflushedBytes += buffer.remaining();
+            output.write(buffer);
+            if (unflushedBytes == flushBytes) {
+                unflushedBytes = 0;
+                printWhenAcknowledged(output.flushAsync());
+            }
+        }
+        closeOutput(output, output);
     }
 
     void recordByTime(LeaseFsOutputStream output, Duration flushInterval) throws IOException {
-        lastFlushPosition = output.getPosition();
+        var writer = new RecordingWriter(output, this::printWhenAcknowledged);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long intervalNanos = flushInterval.toNanos();
-            timer.scheduleAtFixedRate(() -> flushNewBytes(output), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
-            copyInput(output, Long.MAX_VALUE);
+            timer.scheduleAtFixedRate(writer::startFlush, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+            while (readInput(BUFFER_BYTES)) {
+                writer.write(buffer);
+            }
         }
-        closeOutput(output);
+        closeOutput(output, hasInputEnded ? writer::closeAtEnd : () -> closeAtBoundary(writer));
     }
 
-    /** Ends the recording as the end of input does. Any thread may call it. */
+    /** Ends the recording before the end of input. Any thread may call it. */
     void closeInput() {
         try {
             input.close();
@@ -60,44 +75,29 @@ final class Recorder {
         }
     }
 
-    private void copyInput(LeaseFsOutputStream output, long flushBytes) throws IOException {
-        // Keeps the leader off the first flush's path too. If this fails, so does that flush.
-        output.reserveChunksAsync();
-        ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
-        long unflushedBytes = 0;
-        while (readInput(output, buffer.clear().limit((int) Math.min(BUFFER_BYTES, flushBytes - unflushedBytes)))) {
-            unflushedBytes += buffer.position();
-            output.write(buffer.flip());
-            if (unflushedBytes == flushBytes) {
-                unflushedBytes = 0;
-                startFlush(output);
-            }
-        }
-    }
-
-    /** Returns false at the end of input. */
-    private boolean readInput(LeaseFsOutputStream output, ByteBuffer buffer) throws IOException {
+    /** Reads into {@code buffer}, and returns false if the input has ended, was closed or has failed. */
+    private boolean readInput(int maxByteCount) {
         try {
-            return input.read(buffer) >= 0;
+            hasInputEnded = input.read(buffer.clear().limit(maxByteCount)) < 0;
+            buffer.flip();
+            return !hasInputEnded;
         } catch (ClosedChannelException error) {
             return false;
         } catch (IOException error) {
-            output.close();
-            throw new IOException("cannot read stdin: " + error.getMessage(), error);
+            inputError = error;
+            return false;
         }
     }
 
-    private void flushNewBytes(LeaseFsOutputStream output) {
-        long position = output.getPosition();
-        if (position > lastFlushPosition) {
-            lastFlushPosition = position;
-            startFlush(output);
+    private static void closeAtBoundary(RecordingWriter writer) throws IOException {
+        long discardedBytes = writer.closeAtBoundary();
+        if (discardedBytes > 0) {
+            System.err.printf("leasefs: discarded %d bytes after the last container boundary%n", discardedBytes);
         }
     }
 
-    private void startFlush(LeaseFsOutputStream output) {
+    private void printWhenAcknowledged(CompletableFuture<Long> flush) {
         flushPermits.acquireUninterruptibly();
-        CompletableFuture<Long> flush = output.flushAsync();
         printer.execute(() -> {
             try {
                 printLength(flush.join());
@@ -110,10 +110,13 @@ final class Recorder {
         });
     }
 
-    private void closeOutput(LeaseFsOutputStream output) throws IOException {
+    private void closeOutput(LeaseFsOutputStream output, Closeable closeAction) throws IOException {
         try (printer) {
-            output.close();
-            printer.execute(() -> printLength(output.getPosition()));
+            closeAction.close();
+            printer.execute(() -> printLength(output.getFlushedLength()));
+        }
+        if (inputError != null) {
+            throw new IOException("cannot read stdin: " + inputError.getMessage(), inputError);
         }
     }
 

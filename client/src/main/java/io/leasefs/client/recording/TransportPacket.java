@@ -3,6 +3,7 @@ package io.leasefs.client.recording;
 import static io.leasefs.client.recording.TransportStreamParser.PACKET_BYTES;
 
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /** The fields of the MPEG-TS packet (ISO/IEC 13818-1) at {@code startIndex} of {@code bytes}. */
 record TransportPacket(ByteBuffer bytes, int startIndex) {
@@ -15,6 +16,7 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
     private static final int ADAPTATION_FIELD_FLAG = 0x20;
     private static final int PAYLOAD_FLAG = 0x10;
     private static final int PCR_FLAG = 0x10;
+    private static final int MAX_UTF8_BYTE = 0xF4;
     private static final int PCR_BYTES = 6;
     private static final int OTHER_OPTIONAL_FIELD_FLAGS = 0x0F;
 
@@ -28,6 +30,13 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
 
     boolean isWellFormed() {
         return getPayloadBytes() > 0 || getPayloadIndex() == PACKET_BYTES;
+    }
+
+    /** Returns whether no byte rules out UTF-8 text, which may have a "G", the sync byte, at regular distances. */
+    boolean resemblesText() {
+        return IntStream.range(0, PACKET_BYTES)
+                .map(this::getUnsignedByte)
+                .allMatch(value -> value >= '\t' && value <= MAX_UTF8_BYTE);
     }
 
     int getPayloadBytes() {

@@ -73,7 +73,7 @@ final class TransportStreamParser implements ContainerParser {
     /** Handles the packet that ends at {@code offset}. */
     private void parsePacket(TransportPacket packet) {
         if (consecutivePacketCount < SYNC_PACKET_COUNT) {
-            consecutivePacketCount = packet.isWellFormed() ? consecutivePacketCount + 1 : 0;
+            consecutivePacketCount = packet.isWellFormed() && !packet.resemblesText() ? consecutivePacketCount + 1 : 0;
             if (consecutivePacketCount < SYNC_PACKET_COUNT) {
                 return;
             }

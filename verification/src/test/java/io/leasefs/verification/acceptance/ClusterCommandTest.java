@@ -37,7 +37,7 @@ class ClusterCommandTest {
     void createRunner() throws Exception {
         clusterDirectory = homeDirectory.resolve(".leasefs/cluster");
         commands = new CommandRunner(homeDirectory, clusterDirectory.resolve("client.properties"));
-        ports = PortRange.reservePorts(9);
+        ports = PortRange.reservePorts(10);
     }
 
     @AfterEach
@@ -57,13 +57,18 @@ class ClusterCommandTest {
         commands.runWithInput(CONTENT, "put", "-", "/file").assertSuccess();
 
         JsonNode status = commands.runCommand("cluster", "status", "--json").parseJson();
-        assertThat(status.get("gateway_url").isNull()).isTrue();
+        assertThat(status.get("gateway_url").asText()).isEqualTo("http://127.0.0.1:" + (ports.getBasePort() + 6));
         assertThat(status.findValuesAsText("role"))
-                .containsExactly("metadata", "metadata", "metadata", "chunk", "chunk", "chunk");
+                .containsExactly("metadata", "metadata", "metadata", "chunk", "chunk", "chunk", "gateway");
         assertThat(status.findValuesAsText("running")).containsOnly("true");
         assertThat(status.findValuesAsText("leader")).containsOnlyOnce("true");
         for (JsonNode node : status.get("nodes")) {
-            assertThat(Path.of(node.get("data_directory").asText())).isNotEmptyDirectory();
+            Path dataDirectory = Path.of(node.get("data_directory").asText());
+            if (node.get("role").asText().equals("gateway")) {
+                assertThat(dataDirectory).isEmptyDirectory();
+            } else {
+                assertThat(dataDirectory).isNotEmptyDirectory();
+            }
             assertThat(Files.readString(Path.of("/proc/" + node.get("pid") + "/comm")))
                     .isEqualTo("java\n");
         }

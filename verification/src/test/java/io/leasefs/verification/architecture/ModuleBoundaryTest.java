@@ -22,13 +22,15 @@ class ModuleBoundaryTest {
                     "io.leasefs.client",
                     "io.leasefs.metadata",
                     "io.leasefs.chunkserver",
+                    "io.leasefs.http",
+                    "io.leasefs.gateway",
                     "io.leasefs.cli");
 
     /** The packages and classes that own threads, sockets and files. Everything else runs in the simulator. */
     private static final Pattern WIRING_NAMES = Pattern.compile("io\\.leasefs\\.("
             + String.join(
                     "|",
-                    "cli",
+                    "cli|http|gateway",
                     "protocol\\.(transport|config)",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|MetadataNode)",
@@ -42,12 +44,13 @@ class ModuleBoundaryTest {
     @Test
     void modulesDependOnlyOnProtocol() {
         var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of("protocol", "client", "metadata", "chunkserver", "cli")) {
+        for (String module : List.of("protocol", "client", "metadata", "chunkserver", "gateway", "cli")) {
             architecture = architecture.layer(module).definedBy("io.leasefs." + module + "..");
         }
-        for (String module : List.of("client", "metadata", "chunkserver")) {
+        for (String module : List.of("gateway", "metadata", "chunkserver")) {
             architecture = architecture.whereLayer(module).mayOnlyBeAccessedByLayers("cli");
         }
+        architecture = architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "cli");
         architecture.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(PRODUCT_CLASSES);
     }
 

@@ -22,6 +22,8 @@ public enum FuzzTarget {
     STATE_FILE(ChunkStorageFuzzer::runStateFile, 50),
     PACKETS(ValueFuzzer::runPackets, 2000),
     FRAMES(TransportFuzzer::runInput, 500),
+    MPEG_TS(ContainerFuzzer::runTransportStream, 2000),
+    FRAGMENTED_MP4(ContainerFuzzer::runFragmentedMp4, 2000),
     PATHS(ValueFuzzer::runPath, 2000),
     SETTINGS(ValueFuzzer::runSettings, 1000);
 

@@ -1,0 +1,55 @@
+package io.leasefs.gateway;
+
+import com.google.common.collect.ImmutableList;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Units;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The settings of a gateway, which include those of a client.
+ *
+ * @param idleTimeout how long a peer may stall before its connection is reset
+ * @param maxRequestCount the concurrent uploads, downloads and other requests
+ */
+public record GatewayConfig(
+        ClientConfig client, String address, Duration flushInterval, Duration idleTimeout, int maxRequestCount) {
+    private static final String ADDRESS = "address";
+    private static final String FLUSH_INTERVAL = "flush.interval";
+    private static final String IDLE_TIMEOUT = "idle.timeout";
+    private static final String MAX_REQUESTS = "max.requests";
+
+    public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
+            .addAll(ClientConfig.KNOWN_KEYS)
+            .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS)
+            .build();
+
+    private static final Duration MIN_DURATION = Duration.ofMillis(10);
+    private static final int DEFAULT_MAX_REQUEST_COUNT = 5000;
+    private static final int MAX_REQUEST_COUNT_LIMIT = 1_000_000;
+
+    public static GatewayConfig load(Path path) throws ConfigException {
+        PropertiesFile file = PropertiesFile.load(path, KNOWN_KEYS);
+        int maxRequestCount = file.getInteger(MAX_REQUESTS, DEFAULT_MAX_REQUEST_COUNT);
+        if (maxRequestCount < 1 || maxRequestCount > MAX_REQUEST_COUNT_LIMIT) {
+            throw file.createError(MAX_REQUESTS, "must be between 1 and " + MAX_REQUEST_COUNT_LIMIT);
+        }
+        return new GatewayConfig(
+                ClientConfig.create(file.getString("cluster.id"), file.getAddresses("metadata.addresses")),
+                file.getAddress(ADDRESS),
+                readDuration(file, FLUSH_INTERVAL, Duration.ofSeconds(1)),
+                readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)),
+                maxRequestCount);
+    }
+
+    private static Duration readDuration(PropertiesFile file, String key, Duration defaultDuration)
+            throws ConfigException {
+        Duration duration = file.getDuration(key, defaultDuration);
+        if (duration.compareTo(MIN_DURATION) < 0) {
+            throw file.createError(key, "must be at least " + Units.formatDuration(MIN_DURATION));
+        }
+        return duration;
+    }
+}
