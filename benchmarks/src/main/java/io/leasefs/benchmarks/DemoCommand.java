@@ -5,6 +5,7 @@ import io.leasefs.benchmarks.fault.FaultSpecification;
 import io.leasefs.benchmarks.feed.FeedBenchmark;
 import io.leasefs.benchmarks.feed.FeedReport;
 import io.leasefs.benchmarks.feed.FeedReport.FaultResult;
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.benchmarks.stream.ZipfReadLoad;
@@ -65,6 +66,7 @@ final class DemoCommand extends Subcommand {
         return FeedBenchmark.runBenchmark(
                 new LeaseFsStore(ClientConfig.load(cluster.getClientConfigFile())),
                 options.createWorkload(),
+                StartTime.IMMEDIATE,
                 ZipfReadLoad.NONE,
                 faults,
                 List::of,

@@ -33,6 +33,9 @@ final class FeedsCommand extends BenchmarkCommand {
     @Mixin
     WorkloadOptions workloadOptions = new WorkloadOptions();
 
+    @Mixin
+    StartTimeOption startTimeOption = new StartTimeOption();
+
     @Option(
             names = "--readers",
             paramLabel = "N",
@@ -64,6 +67,7 @@ final class FeedsCommand extends BenchmarkCommand {
     @Override
     Duration checkWorkload() throws IOException {
         createReadLoad();
+        startTimeOption.createStartTime();
         checkArgument(seriesInterval.isPositive(), "--series-interval must be positive");
         Duration duration = workloadOptions.createWorkload().duration();
         if (timeSeriesFile != null) {
@@ -79,7 +83,13 @@ final class FeedsCommand extends BenchmarkCommand {
         WaitRecorder recorder =
                 new WaitRecorder(faults.stream().map(Fault::startTime).toList(), seriesInterval);
         FeedReport report = FeedBenchmark.runBenchmark(
-                store, workloadOptions.createWorkload(), createReadLoad(), faults, serverProcesses, recorder);
+                store,
+                workloadOptions.createWorkload(),
+                startTimeOption.createStartTime(),
+                createReadLoad(),
+                faults,
+                serverProcesses,
+                recorder);
         if (timeSeriesFile != null) {
             recorder.writeTimeSeries(timeSeriesFile);
         }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.benchmarks.fault.Fault;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.store.FeedStore;
 import io.leasefs.benchmarks.stream.LoadDriver;
 import io.leasefs.benchmarks.stream.Scenario;
@@ -24,9 +25,14 @@ abstract class ScenarioCommand extends BenchmarkCommand {
     /** Throws an {@link IllegalArgumentException} if an option is invalid. */
     abstract Scenario createScenario();
 
+    StartTime createStartTime() {
+        return StartTime.IMMEDIATE;
+    }
+
     @Override
     final Duration checkWorkload() {
         createScenario();
+        createStartTime();
         checkArgument(duration.isPositive(), "--duration must be positive");
         return duration;
     }
@@ -34,6 +40,7 @@ abstract class ScenarioCommand extends BenchmarkCommand {
     @Override
     final Report measureStore(FeedStore store, List<Fault> faults, ServerProcesses serverProcesses)
             throws IOException, InterruptedException {
-        return createScenario().runBenchmark(store, new LoadDriver(warmUpTime, duration, faults, serverProcesses));
+        return createScenario()
+                .runBenchmark(store, new LoadDriver(createStartTime(), warmUpTime, duration, faults, serverProcesses));
     }
 }

@@ -1,10 +1,14 @@
 package io.leasefs.benchmarks;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.stream.Scenario;
 import io.leasefs.benchmarks.stream.StreamScenario;
 import io.leasefs.benchmarks.stream.StreamScenario.Mode;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code leasefs bench streams}. The field values are the defaults. */
@@ -53,6 +57,17 @@ final class StreamsCommand extends ScenarioCommand {
             paramLabel = "COMMAND",
             description = "A shell command that empties the servers' page cache, for cold reads.")
     String dropCacheCommand = "";
+
+    @Mixin
+    StartTimeOption startTimeOption = new StartTimeOption();
+
+    @Override
+    StartTime createStartTime() {
+        checkArgument(
+                startTimeOption.instant == null || modes.size() * streamCounts.size() == 1,
+                "--start-time needs one value of --modes and one of --streams");
+        return startTimeOption.createStartTime();
+    }
 
     @Override
     Scenario createScenario() {

@@ -8,6 +8,7 @@ import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.measurement.WaitSummary;
 import io.leasefs.benchmarks.store.FeedStore;
@@ -77,6 +78,7 @@ public final class FeedBenchmark {
     public static FeedReport runBenchmark(
             FeedStore store,
             Workload workload,
+            StartTime startTime,
             ZipfReadLoad readLoad,
             List<Fault> faults,
             ServerProcesses serverProcesses,
@@ -90,7 +92,7 @@ public final class FeedBenchmark {
             DataSet dataSet = readLoad.createDataSet(store, directory);
             benchmark.prepareFeeds(loops.getLoops(), directory);
             FeedReport report = benchmark.measureFeeds(
-                    () -> readLoad.measureReads(dataSet, workload.warmUpTime(), workload.duration()));
+                    startTime, () -> readLoad.measureReads(dataSet, workload.warmUpTime(), workload.duration()));
             if (report.passed()) {
                 store.deletePath(directory);
             }
@@ -128,19 +130,20 @@ public final class FeedBenchmark {
         }
     }
 
-    private FeedReport measureFeeds(Callable<Measurement> backgroundReads) throws IOException, InterruptedException {
+    private FeedReport measureFeeds(StartTime startTime, Callable<Measurement> backgroundReads)
+            throws IOException, InterruptedException {
         List<Long> serverPids = serverProcesses.listPids();
         List<Future<Histogram>> followers = IntStream.range(0, feeds.size())
                 .filter(workload::isFollowed)
                 .mapToObj(index -> backgroundExecutor.submit(() -> FeedReader.followFeed(store, feeds.get(index))))
                 .toList();
+        long originNanos = startTime.waitForStart() + workload.warmUpTime().toNanos();
         System.err.println("Recording %d feeds: %d s of warm-up, then %d s measured"
                 .formatted(
                         feeds.size(),
                         workload.warmUpTime().toSeconds(),
                         workload.duration().toSeconds()));
         Future<Measurement> reads = backgroundExecutor.submit(backgroundReads);
-        long originNanos = System.nanoTime() + workload.warmUpTime().toNanos();
         CompletableFuture<Void> allFinished = CompletableFuture.allOf(feeds.stream()
                 .map(feed -> callOnLoop(feed, () -> feed.startRecording(originNanos)))
                 .toArray(CompletableFuture[]::new));

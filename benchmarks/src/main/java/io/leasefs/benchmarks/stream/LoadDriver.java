@@ -4,6 +4,7 @@ import io.leasefs.benchmarks.fault.Fault;
 import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitSummary;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +17,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 
 /** Runs each of a list of workers on its own thread, and measures the operations that are due after the warm-up. */
-public record LoadDriver(Duration warmUpTime, Duration duration, List<Fault> faults, ServerProcesses serverProcesses) {
+public record LoadDriver(
+        StartTime startTime,
+        Duration warmUpTime,
+        Duration duration,
+        List<Fault> faults,
+        ServerProcesses serverProcesses) {
+    public LoadDriver(Duration warmUpTime, Duration duration, List<Fault> faults, ServerProcesses serverProcesses) {
+        this(StartTime.IMMEDIATE, warmUpTime, duration, faults, serverProcesses);
+    }
+
     LoadDriver withoutWarmUp() {
         return new LoadDriver(Duration.ZERO, duration, faults, serverProcesses);
     }
@@ -30,7 +40,7 @@ public record LoadDriver(Duration warmUpTime, Duration duration, List<Fault> fau
     Measurement measureWorkers(String name, List<? extends Worker> workers, int operationsPerSecond)
             throws IOException, InterruptedException {
         List<Long> serverPids = serverProcesses.listPids();
-        var run = new Run(workers.size(), operationsPerSecond);
+        var run = new Run(workers.size(), operationsPerSecond, startTime.waitForStart());
         return Parallel.runBeside(() -> run.observeRun(name, serverPids), workers, run::runWorker);
     }
 
@@ -44,14 +54,16 @@ public record LoadDriver(Duration warmUpTime, Duration duration, List<Fault> fau
     private final class Run {
         private final int threadCount;
         private final int operationsPerSecond;
-        private final long startNanos = System.nanoTime();
-        private final long originNanos = startNanos + warmUpTime.toNanos();
+        private final long startNanos;
+        private final long originNanos;
         private final AtomicLong startedCount = new AtomicLong();
         private final CountDownLatch runningWorkers;
         private final Histogram latencies = new Histogram(3);
         private long transferredBytes;
 
-        Run(int threadCount, int operationsPerSecond) {
+        Run(int threadCount, int operationsPerSecond, long startNanos) {
+            this.startNanos = startNanos;
+            this.originNanos = startNanos + warmUpTime.toNanos();
             this.threadCount = threadCount;
             this.operationsPerSecond = operationsPerSecond;
             this.runningWorkers = new CountDownLatch(threadCount);

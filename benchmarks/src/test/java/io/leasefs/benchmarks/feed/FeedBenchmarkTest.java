@@ -3,6 +3,7 @@ package io.leasefs.benchmarks.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.benchmarks.fault.Fault;
+import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedData;
 import io.leasefs.benchmarks.store.FeedStore;
@@ -122,7 +123,8 @@ class FeedBenchmarkTest {
                 1,
                 1,
                 drainTimeout);
-        return FeedBenchmark.runBenchmark(store, workload, ZipfReadLoad.NONE, faults, List::of, recorder);
+        return FeedBenchmark.runBenchmark(
+                store, workload, StartTime.IMMEDIATE, ZipfReadLoad.NONE, faults, List::of, recorder);
     }
 
     private static final class MemoryStore implements FeedStore {
