@@ -2,6 +2,7 @@ package io.leasefs.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.leasefs.protocol.config.Addresses;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -23,16 +24,8 @@ public record MetadataNodeConfig(
     public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 128 << 20;
 
     public MetadataNodeConfig {
-        memberAddresses = List.copyOf(memberAddresses);
+        memberAddresses = validateMembers(memberAddresses);
         checkArgument(!clusterId.isBlank(), "cluster id must not be blank");
-        checkArgument(
-                Set.of(1, 3, 5).contains(memberAddresses.size()),
-                "a metadata group has 1, 3 or 5 members, got %s",
-                memberAddresses);
-        checkArgument(
-                Set.copyOf(memberAddresses).size() == memberAddresses.size(),
-                "metadata addresses must be distinct, got %s",
-                memberAddresses);
         checkArgument(
                 memberAddresses.contains(address),
                 "address %s is not one of the metadata addresses %s",
@@ -51,5 +44,18 @@ public record MetadataNodeConfig(
             Path dataDirectory,
             MetadataSettings settings) {
         this(clusterId, address, memberAddresses, dataDirectory, settings, DEFAULT_IMAGE_THRESHOLD_BYTES);
+    }
+
+    /** Returns a copy of {@code memberAddresses}, or throws {@link IllegalArgumentException}. */
+    public static List<String> validateMembers(List<String> memberAddresses) {
+        checkArgument(
+                Set.of(1, 3, 5).contains(memberAddresses.size()),
+                "a metadata group has 1, 3 or 5 members, got %s",
+                memberAddresses);
+        checkArgument(
+                Set.copyOf(memberAddresses).size() == memberAddresses.size(),
+                "metadata addresses must be distinct, got %s",
+                memberAddresses);
+        return memberAddresses.stream().map(Addresses::validateAddress).toList();
     }
 }

@@ -2,7 +2,10 @@ package io.leasefs.metadata.log;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -39,4 +42,13 @@ public interface EditLog {
 
     /** Lets this member vote although too few members have answered its vote gate. */
     void overrideVoteGate();
+
+    /** Returns the latest membership that this member knows, as the same instance until it changes. */
+    Membership getMembership();
+
+    /** Calls back once this leader has asked the member at {@code address} to start an election. */
+    void transferLeadership(String address, Consumer<MetadataResponse> callback);
+
+    /** Calls back once this leader has committed {@code addresses}. After a failure the change may still commit. */
+    void setMembers(List<String> addresses, Consumer<MetadataResponse> callback);
 }

@@ -1,14 +1,19 @@
 package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A member's outbound requests, filtered by its vote gate, and their responses. Any thread may send. */
 final class PeerTransport implements AutoCloseable {
@@ -19,7 +24,9 @@ final class PeerTransport implements AutoCloseable {
     private final VoteGate gate;
     private final QuorumFilter quorumFilter;
     private final PreVoteArbiter arbiter;
-    private final ImmutableMap<String, PeerChannel> channelsByAddress;
+    private final Function<String, PeerChannel> channelFactory;
+    private final Map<String, PeerChannel> channelsByAddress = new HashMap<>();
+    private boolean isClosed;
 
     PeerTransport(
             MemberContext context,
@@ -30,15 +37,29 @@ final class PeerTransport implements AutoCloseable {
         this.quorumFilter = quorumFilter;
         this.arbiter = arbiter;
         this.gate = gate;
-        channelsByAddress = Maps.toMap(
-                context.getPeerAddresses(),
-                address -> new PeerChannel(context.channelFactory().apply(address), restartTracker));
+        channelFactory = address -> new PeerChannel(context.channelFactory().apply(address), restartTracker);
+    }
+
+    private synchronized @Nullable PeerChannel findChannel(String address) {
+        return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
+    }
+
+    /** Closes the channels to all other addresses. A later request opens one again. */
+    void retainChannels(Collection<String> addresses) {
+        List<PeerChannel> removedChannels;
+        synchronized (this) {
+            Map<String, PeerChannel> otherChannels =
+                    Maps.filterKeys(channelsByAddress, address -> !addresses.contains(address));
+            removedChannels = List.copyOf(otherChannels.values());
+            otherChannels.clear();
+        }
+        removedChannels.forEach(PeerChannel::closeChannel);
     }
 
     CompletableFuture<Message> sendRequest(String address, Message request, long timeoutMillis) {
-        PeerChannel channel = channelsByAddress.get(address);
+        PeerChannel channel = findChannel(address);
         if (channel == null) {
-            return CompletableFuture.failedFuture(new IOException(address + " is not a member"));
+            return CompletableFuture.failedFuture(new IOException("the member has stopped"));
         }
         // A member that cannot win an election has no leader's requests to send, so only votes need the gate.
         if (request instanceof RequestVoteRequest vote && !MemberMessages.passesGate(vote, gate)) {
@@ -80,6 +101,9 @@ final class PeerTransport implements AutoCloseable {
 
     @Override
     public void close() {
-        channelsByAddress.values().forEach(PeerChannel::closeChannel);
+        synchronized (this) {
+            isClosed = true;
+        }
+        retainChannels(List.of());
     }
 }

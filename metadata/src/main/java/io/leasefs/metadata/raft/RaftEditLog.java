@@ -12,13 +12,18 @@ import io.grpc.ServerServiceDefinition;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -107,6 +112,10 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
             done.run(createStoppedStatus());
             return;
         }
+        if (current.getAdministrator().isTransferring()) {
+            done.run(new Status(RaftError.EBUSY, "it is transferring its leadership"));
+            return;
+        }
         Failure refusal = current.getAdmissionControl().admitEntry();
         if (refusal != null) {
             context.loop().execute(() -> onFailure.accept(refusal));
@@ -149,7 +158,7 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     public MetadataServerStatus getStatus() {
         var status = MetadataServerStatus.newBuilder()
                 .setAddress(context.address())
-                .addAllMemberAddresses(context.memberAddresses());
+                .addAllMemberAddresses(Memberships.listAddresses(getMembership()));
         RaftMember current = member;
         if (current != null) {
             current.describeMember(status);
@@ -163,6 +172,50 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
         if (current != null) {
             LoggerFactory.getLogger(RaftEditLog.class).warn("An operator has overridden the vote gate");
             current.getGate().overrideGate();
+        }
+    }
+
+    @Override
+    public Membership getMembership() {
+        RaftMember current = member;
+        return current == null ? Membership.getDefaultInstance() : current.getMembership();
+    }
+
+    @Override
+    public void transferLeadership(String address, Consumer<MetadataResponse> callback) {
+        startGroupTask(administrator -> administrator.transferLeadership(address), callback);
+    }
+
+    @Override
+    public void setMembers(List<String> addresses, Consumer<MetadataResponse> callback) {
+        startGroupTask(
+                administrator -> administrator.setMembers(MetadataNodeConfig.validateMembers(addresses)), callback);
+    }
+
+    private interface GroupTask {
+        void runTask(GroupAdministrator administrator) throws LeaseFsException;
+    }
+
+    private void startGroupTask(GroupTask task, Consumer<MetadataResponse> callback) {
+        Thread.startVirtualThread(() -> {
+            MetadataResponse response = runGroupTask(task);
+            context.loop().execute(() -> callback.accept(response));
+        });
+    }
+
+    private MetadataResponse runGroupTask(GroupTask task) {
+        RaftMember current = member;
+        if (current == null) {
+            return Responses.NOT_LEADER;
+        }
+        try {
+            task.runTask(current.getAdministrator());
+            return Responses.SUCCESS;
+        } catch (LeaseFsException error) {
+            return Responses.wrapFailure(error.getFailure());
+        } catch (IllegalArgumentException error) {
+            return Responses.wrapFailure(
+                    LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "%s", error.getMessage()));
         }
     }
 

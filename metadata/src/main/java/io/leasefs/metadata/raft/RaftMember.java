@@ -2,24 +2,30 @@ package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.wire.ProbeResponse;
+import io.leasefs.protocol.Memberships;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +47,10 @@ final class RaftMember implements AutoCloseable {
     private final StateMachineBridge bridge;
     private final NodeImpl node;
     private final LogManager logManager;
+    private final GroupAdministrator administrator;
     private final ScheduledExecutorService maintenanceThread;
     private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
+    private volatile Membership membership;
     private volatile LongSupplier commitIndex = () -> 0;
     private long roundCount;
 
@@ -51,7 +59,7 @@ final class RaftMember implements AutoCloseable {
         this.context = context;
         var reserve = new DiskReserve(context);
         state = StoredState.openState(context.withDevice(reserve), stateMachine);
-        gate = new VoteGate(context.address(), context.getPeerAddresses(), state.getCondition());
+        gate = new VoteGate(context.address(), state.getCondition());
         transport = new PeerTransport(
                 context, gate, arbiter, restartTracker, new QuorumFilter(() -> commitIndex.getAsLong()));
         imageScheduler = new ImageScheduler(context, state.getImageStore());
@@ -70,12 +78,23 @@ final class RaftMember implements AutoCloseable {
         logManager = (LogManager) readNodeField("logManager");
         // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
         commitIndex = ((BallotBox) readNodeField("ballotBox"))::getLastCommittedIndex;
-        Configuration storedMembers = node.getCurrentConf();
-        if (!storedMembers.getPeerSet().equals(options.getInitialConf().getPeerSet())) {
+        administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
+        membership = readLoggedMembership();
+        gate.setInitialMembership(membership);
+        List<String> storedMembers = Memberships.listAddresses(membership);
+        if (!state.isIncomplete() && contradictsConfiguration(storedMembers)) {
             close();
             throw new IOException("data directory %s belongs to the group %s, not to the metadata addresses %s"
-                    .formatted(context.dataDirectory(), storedMembers, context.memberAddresses()));
+                    .formatted(context.dataDirectory(), String.join(",", storedMembers), context.memberAddresses()));
         }
+    }
+
+    /** A sole member elects itself without a probe, so its directory must not date from before the group grew. */
+    private boolean contradictsConfiguration(List<String> storedMembers) {
+        if (storedMembers.equals(List.of(context.address()))) {
+            return !context.getPeerAddresses().isEmpty() && !GroupRestore.isRestored(context.dataDirectory());
+        }
+        return Collections.disjoint(storedMembers, context.memberAddresses());
     }
 
     private Object readNodeField(String name) {
@@ -122,7 +141,17 @@ final class RaftMember implements AutoCloseable {
     ProbeResponse answerProbe() {
         return gate.createResponse(state.getTerm(), getLastPosition(false))
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .setMembership(gate.getLatestMembership(readLoggedMembership()))
                 .build();
+    }
+
+    GroupAdministrator getAdministrator() {
+        return administrator;
+    }
+
+    /** Returns the latest known membership, as the same instance until it changes. */
+    Membership getMembership() {
+        return membership;
     }
 
     void requestImageVerification() {
@@ -139,6 +168,45 @@ final class RaftMember implements AutoCloseable {
             gate.findAlert(lastSeenPosition).ifPresent(status::addAlerts);
         }
         status.addAllAlerts(admissionControl.getAlerts());
+        List<String> members = membership.getAddressesList();
+        if (!members.contains(context.address())) {
+            status.addAlerts(Alerts.createAlert(
+                    "not_a_member",
+                    "Metadata server %s is not one of the members %s.".formatted(context.address(), members),
+                    "Add it with `leasefs admin set-members`, or stop it."));
+        } else if (!Set.copyOf(members).equals(Set.copyOf(context.memberAddresses()))) {
+            status.addAlerts(
+                    Alerts.createAlert(
+                            "members_differ",
+                            "Metadata server %s started with the metadata.addresses %s, and the members are %s."
+                                    .formatted(context.address(), context.memberAddresses(), members),
+                            "Run `leasefs admin set-members`, or correct metadata.addresses in the files of all nodes and clients and restart this server."));
+        }
+    }
+
+    /** Returns the last membership in the log or the image, and the configured one if both are empty. */
+    private Membership readLoggedMembership() {
+        ConfigurationEntry entry = logManager.checkAndSetConfiguration(new ConfigurationEntry());
+        if (entry.isEmpty()) {
+            return Membership.newBuilder()
+                    .addAllAddresses(context.memberAddresses())
+                    .build();
+        }
+        Membership.Builder logged = Membership.newBuilder()
+                .setTerm(entry.getId().getTerm())
+                .setIndex(entry.getId().getIndex());
+        entry.getConf().forEach(peer -> logged.addAddresses(peer.getEndpoint().toString()));
+        entry.getOldConf()
+                .forEach(peer -> logged.addOldAddresses(peer.getEndpoint().toString()));
+        return logged.build();
+    }
+
+    private void refreshMembership() {
+        Membership latest = gate.getLatestMembership(readLoggedMembership());
+        if (!latest.equals(membership)) {
+            membership = latest;
+            transport.retainChannels(Memberships.listAddresses(latest));
+        }
     }
 
     private LogPosition getLastPosition(boolean waitsForSync) {
@@ -149,6 +217,7 @@ final class RaftMember implements AutoCloseable {
     private void runMaintenance() {
         try {
             lastSeenPosition = getLastPosition(false);
+            refreshMembership();
             if (!gate.isOpen()) {
                 probePeers();
             }
@@ -170,36 +239,30 @@ final class RaftMember implements AutoCloseable {
         }
     }
 
+    /** Includes the configured addresses, because all members that an old disk names may have been replaced. */
     private void probePeers() {
         gate.finishRound();
-        for (String peer : context.getPeerAddresses()) {
-            transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response));
+        Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
+                .distinct()
+                .filter(peer -> !peer.equals(context.address()))
+                .forEach(peer -> transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response)));
+    }
+
+    /** Transfers the leadership to the first peer that reports free space. */
+    private void handOverLeadership() {
+        for (String peer : membership.getAddressesList()) {
+            if (!peer.equals(context.address())) {
+                Thread.startVirtualThread(() -> tryHandOverTo(peer));
+            }
         }
     }
 
-    /**
-     * Asks the first peer that reports free space and a current log to start an election. JRaft's own transfer is
-     * avoided because, if it times out, it restarts this member's leadership in the same term.
-     */
-    private void handOverLeadership() {
-        var hasSuccessor = new AtomicBoolean();
-        long term = state.getTerm();
-        long lastIndex = lastSeenPosition.index();
-        for (String peer : context.getPeerAddresses()) {
-            transport.probePeer(peer).thenAccept(response -> {
-                if (response.getHasDiskSpace()
-                        && response.getLastLogIndex() >= lastIndex
-                        && !hasSuccessor.getAndSet(true)) {
-                    logger.warn("The disk is nearly full; handing leadership to {}", peer);
-                    TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
-                            .setGroupId(GROUP_ID)
-                            .setServerId(context.address())
-                            .setPeerId(peer)
-                            .setTerm(term)
-                            .build();
-                    transport.sendRequest(peer, request, MemberOptions.QUORUM_TIMEOUT_MILLIS);
-                }
-            });
+    private void tryHandOverTo(String peer) {
+        try {
+            administrator.transferLeadership(peer);
+            logger.warn("The disk is nearly full; handing leadership to {}", peer);
+        } catch (LeaseFsException error) {
+            logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());
         }
     }
 

@@ -2,13 +2,16 @@ package io.leasefs.metadata.raft;
 
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
+import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.wire.Alert;
-import java.util.Collections;
+import io.leasefs.protocol.wire.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Their greatest term and log position become floors: the member neither stands for nor supports a candidacy below
  * them. A member that knows it has lost state does not count, so damage to a majority elects nobody.
  *
+ * <p>The member's own membership may be old too. The majorities are therefore those of the latest membership in any
+ * response, and of both its lists during a change. A change commits in a majority of the previous members, so responses
+ * that overlap those reveal it, and the gate then waits for the next members in turn.
+ *
  * <p>The class performs no I/O and reads no clock. Any thread may call it.
  */
 final class VoteGate {
@@ -30,20 +37,30 @@ final class VoteGate {
     static final int GRACE_ROUND_COUNT = 20;
 
     private final String address;
-    private final List<String> peerAddresses;
+
     private final Condition initialCondition;
     private final Map<String, Condition> conditionsByPeer = new HashMap<>();
     private boolean isOpen;
+    private Membership membership = Membership.getDefaultInstance();
     private int roundsWithQuorum;
     private long termFloor;
     private LogPosition logFloor = LogPosition.EMPTY;
     private String logFloorSource = "";
 
-    VoteGate(String address, List<String> peerAddresses, Condition initialCondition) {
+    VoteGate(String address, Condition initialCondition) {
         this.address = address;
-        this.peerAddresses = List.copyOf(peerAddresses);
         this.initialCondition = initialCondition;
-        isOpen = peerAddresses.isEmpty();
+    }
+
+    /** Sets the membership in this member's log, or else the configured one. It must precede all responses. */
+    synchronized void setInitialMembership(Membership initialMembership) {
+        membership = initialMembership;
+        isOpen = listPeers().isEmpty();
+    }
+
+    /** Returns the later of {@code loggedMembership} and the latest one in the responses. */
+    synchronized Membership getLatestMembership(Membership loggedMembership) {
+        return Memberships.ORDER.compare(loggedMembership, membership) > 0 ? loggedMembership : membership;
     }
 
     /** Records a response to a probe that was sent after this member started. */
@@ -58,14 +75,18 @@ final class VoteGate {
             logFloor = position;
             logFloorSource = peerAddress;
         }
-        boolean hasAllResponses = conditionsByPeer.size() == peerAddresses.size();
-        isOpen = countPeers(Condition.VERIFIED) >= getQuorumSize()
-                || (hasAllResponses && (hasQuorum() || isFirstStart()));
+        if (Memberships.ORDER.compare(response.getMembership(), membership) > 0) {
+            membership = response.getMembership();
+            roundsWithQuorum = 0;
+        }
+        boolean hasAllResponses = conditionsByPeer.keySet().containsAll(listPeers());
+        isOpen = hasQuorum(Condition.VERIFIED::equals)
+                || (hasAllResponses && (hasQuorum(VoteGate::isCounted) || isFirstStart()));
     }
 
     /** Reports that one probe interval has passed. */
     synchronized void finishRound() {
-        if (!isOpen && hasQuorum() && ++roundsWithQuorum >= GRACE_ROUND_COUNT) {
+        if (!isOpen && hasQuorum(VoteGate::isCounted) && ++roundsWithQuorum >= GRACE_ROUND_COUNT) {
             isOpen = true;
         }
     }
@@ -109,7 +130,7 @@ final class VoteGate {
     /** Returns why this member, which knows no leader and whose log ends at {@code position}, does not vote. */
     synchronized Optional<Alert> findAlert(LogPosition position) {
         if (!isOpen) {
-            String awaitedPeers = peerAddresses.stream()
+            String awaitedPeers = listPeers().stream()
                     .filter(peer -> !isCounted(conditionsByPeer.get(peer)))
                     .map(peer -> peer + (conditionsByPeer.containsKey(peer) ? " (has no state)" : " (no response)"))
                     .collect(Collectors.joining(", "));
@@ -134,21 +155,31 @@ final class VoteGate {
                 .build();
     }
 
-    /** Returns the number of peers that overlaps every majority containing this member: 2 of 2, or 3 of 4. */
-    private int getQuorumSize() {
-        return peerAddresses.size() / 2 + 1;
+    private List<String> listPeers() {
+        return Memberships.listAddresses(membership).stream()
+                .filter(member -> !member.equals(address))
+                .toList();
     }
 
-    private boolean hasQuorum() {
-        return conditionsByPeer.values().stream().filter(VoteGate::isCounted).count() >= getQuorumSize();
+    private boolean hasQuorum(Predicate<@Nullable Condition> isCounted) {
+        return Stream.of(membership.getAddressesList(), membership.getOldAddressesList())
+                .allMatch(members -> overlapsMajorities(members, isCounted));
+    }
+
+    /** Returns whether the counted peers overlap every majority of {@code members}: 2 for three, and 3 for five. */
+    private boolean overlapsMajorities(List<String> members, Predicate<@Nullable Condition> isCounted) {
+        List<String> peers =
+                members.stream().filter(member -> !member.equals(address)).toList();
+        long responseCount = peers.stream()
+                .filter(peer -> isCounted.test(conditionsByPeer.get(peer)))
+                .count();
+        return responseCount >= Math.min(peers.size(), Math.ceilDiv(members.size(), 2));
     }
 
     private boolean isFirstStart() {
-        return initialCondition == Condition.BLANK && termFloor == 0 && countPeers(Condition.INCOMPLETE) == 0;
-    }
-
-    private int countPeers(Condition condition) {
-        return Collections.frequency(conditionsByPeer.values(), condition);
+        return initialCondition == Condition.BLANK
+                && termFloor == 0
+                && !conditionsByPeer.containsValue(Condition.INCOMPLETE);
     }
 
     private static boolean isCounted(@Nullable Condition condition) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -28,19 +29,34 @@ final class TestGroup implements AutoCloseable {
     private static final Duration NO_ELECTION_PERIOD = Duration.ofSeconds(3);
 
     final LogLimits limits;
-    final List<TestMember> members = new ArrayList<>();
+    final List<TestMember> members = new CopyOnWriteArrayList<>();
     final List<String> acknowledgedEntries = new ArrayList<>();
+    private final Path directory;
     private int nextEntryNumber;
 
     TestGroup(Path directory, int memberCount, LogLimits limits) throws IOException {
         this.limits = limits;
+        this.directory = directory;
+        createMembers(memberCount);
+        members.forEach(member -> member.configuredAddresses = getAddresses());
+        startMembers(members);
+    }
+
+    /** Starts a blank server that is configured with the latest servers, and is not a member yet. */
+    TestMember addMember() throws IOException {
+        createMembers(members.size() + 1);
+        members.getLast().configuredAddresses = getAddresses().subList(members.size() - 3, members.size());
+        members.getLast().start();
+        return members.getLast();
+    }
+
+    private void createMembers(int memberCount) {
         while (members.size() < memberCount) {
             String address = findFreeAddress();
             if (!getAddresses().contains(address)) {
                 members.add(new TestMember(this, address, directory.resolve("member-" + members.size())));
             }
         }
-        startMembers(members);
     }
 
     static String findFreeAddress() {

@@ -15,6 +15,8 @@ import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +39,7 @@ final class TestMember implements StorageDevice {
 
     final String address;
     final Path directory;
+    List<String> configuredAddresses;
     volatile ListStateMachine stateMachine = new ListStateMachine();
     volatile Throwable fatalError;
     volatile boolean isIsolated;
@@ -66,7 +69,7 @@ final class TestMember implements StorageDevice {
         network = new SocketNetwork(CLUSTER_ID);
         log = new RaftEditLog(new MemberContext(
                 address,
-                group.getAddresses(),
+                configuredAddresses,
                 directory,
                 group.limits,
                 getLoop(),
@@ -145,6 +148,28 @@ final class TestMember implements StorageDevice {
         return getStatus().getAlertsList().stream()
                 .filter(alert -> alert.getKind().equals(kind))
                 .findAny();
+    }
+
+    Membership getMembership() {
+        return log.getMembership();
+    }
+
+    /** Returns the message of the failure, or the empty string. */
+    String transferLeadership(TestMember successor) {
+        var response = new CompletableFuture<MetadataResponse>();
+        log.transferLeadership(successor.address, response::complete);
+        return response.join().getFailure().getMessage();
+    }
+
+    /** Returns the message of the failure, or the empty string. */
+    String setMembers(List<TestMember> members) {
+        return startSettingMembers(members).join().getFailure().getMessage();
+    }
+
+    CompletableFuture<MetadataResponse> startSettingMembers(List<TestMember> members) {
+        var response = new CompletableFuture<MetadataResponse>();
+        log.setMembers(members.stream().map(member -> member.address).toList(), response::complete);
+        return response;
     }
 
     void overrideVoteGate() {

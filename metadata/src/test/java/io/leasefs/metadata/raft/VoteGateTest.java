@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
+import io.leasefs.protocol.wire.Membership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +15,11 @@ class VoteGateTest {
     private static final LogPosition FLOOR = new LogPosition(4, 100);
 
     private static VoteGate createGate(int memberCount, Condition condition) {
-        return new VoteGate("a", List.of("b", "c", "d", "e").subList(0, memberCount - 1), condition);
+        var gate = new VoteGate("a", condition);
+        gate.setInitialMembership(Membership.newBuilder()
+                .addAllAddresses(List.of("a", "b", "c", "d", "e").subList(0, memberCount))
+                .build());
+        return gate;
     }
 
     private static ProbeResponse createResponse(Condition condition, long term, LogPosition position) {
@@ -87,6 +92,26 @@ class VoteGateTest {
 
         assertThat(gate.isOpen()).isFalse();
         assertThat(gate.findAlert(LogPosition.EMPTY).orElseThrow().getCause()).endsWith("waits for b (has no state)");
+    }
+
+    /** Each letter is a member. The gate starts with the members a, b and c, and must open at the last response. */
+    @ParameterizedTest
+    @CsvSource({"abcde, '', bcd", "abcde, abc, debc", "abd, abc, bcd", "ade, '', bcde", "bcd, '', bd"})
+    void waitsForMajoritiesOfLatestMembership(String members, String oldMembers, String responders) {
+        VoteGate gate = createGate(3, Condition.UNVERIFIED);
+        Splitter splitter = Splitter.fixedLength(1).omitEmptyStrings();
+        ProbeResponse response = createResponse(Condition.VERIFIED, 4, FLOOR).toBuilder()
+                .setMembership(Membership.newBuilder()
+                        .addAllAddresses(splitter.split(members))
+                        .addAllOldAddresses(splitter.split(oldMembers))
+                        .setTerm(4))
+                .build();
+        for (String peer : splitter.split(responders)) {
+            finishGracePeriod(gate);
+            assertThat(gate.isOpen()).isFalse();
+            gate.recordResponse(peer, response);
+        }
+        assertThat(gate.isOpen()).isTrue();
     }
 
     @Test

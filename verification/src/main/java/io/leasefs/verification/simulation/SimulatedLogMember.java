@@ -6,10 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.Responses;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.verification.simulation.SimulatedLogGroup.Entry;
 import java.io.IOException;
@@ -249,6 +252,22 @@ public final class SimulatedLogMember {
                     .setTerm(knownTerm);
             group.getMembers().forEach(member -> status.addMemberAddresses(member.host.getAddress()));
             return status.build();
+        }
+
+        @Override
+        public Membership getMembership() {
+            return Membership.getDefaultInstance();
+        }
+
+        @Override
+        public void transferLeadership(String address, Consumer<MetadataResponse> callback) {
+            setMembers(List.of(), callback);
+        }
+
+        @Override
+        public void setMembers(List<String> addresses, Consumer<MetadataResponse> callback) {
+            loop.execute(() -> callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
+                    ErrorCode.INVALID_ARGUMENT, "the simulation chooses the members and the leader"))));
         }
 
         @Override

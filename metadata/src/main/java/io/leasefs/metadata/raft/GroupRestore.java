@@ -1,0 +1,64 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.grpc.ManagedChannel;
+import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.metadata.wire.ProbeResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Creates a new group of one member from a backup. Further members join it by a membership change. */
+public final class GroupRestore {
+    private static final long PROBE_TIMEOUT_MILLIS = 10_000;
+    private static final String MARKER_FILE = "restored";
+
+    private GroupRestore() {}
+
+    /** Stores {@code image} in an empty data directory, unless another configured server is running with a log. */
+    public static void restoreGroup(
+            MetadataNodeConfig config, Function<String, ManagedChannel> channelFactory, FrozenImage image)
+            throws IOException {
+        for (String address : config.memberAddresses()) {
+            if (hasLog(channelFactory.apply(address))) {
+                throw new IOException(("metadata server %s is running and holds metadata. A running group refills an"
+                                + " empty server by itself. To replace its metadata, stop all of its servers first.")
+                        .formatted(address));
+            }
+        }
+        // No group has used a term per millisecond or an index per microsecond. A member of an earlier group that
+        // returns is therefore behind in both, and receives the image instead of matching entries of its own log.
+        long timeMillis = System.currentTimeMillis();
+        SnapshotMeta position = SnapshotMeta.newBuilder()
+                .setLastIncludedTerm(timeMillis)
+                .setLastIncludedIndex(TimeUnit.MILLISECONDS.toMicros(timeMillis))
+                .addPeers(config.address())
+                .build();
+        MetadataDirectory.formatDirectory(config.dataDirectory(), config.clusterId());
+        try (var directory = MetadataDirectory.openDirectory(config.dataDirectory(), config.clusterId())) {
+            StoredState.createStateFromImage(directory.getPath(), position, image);
+            DurableFiles.replaceFile(directory.getPath().resolve(MARKER_FILE), new byte[0]);
+        }
+    }
+
+    static boolean isRestored(Path dataDirectory) {
+        return Files.exists(dataDirectory.resolve(MARKER_FILE));
+    }
+
+    private static boolean hasLog(ManagedChannel channel) {
+        var peer = new PeerChannel(channel, new RestartTracker());
+        try {
+            return peer.sendRequest(ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
+                    .thenApply(
+                            response -> response.body() instanceof ProbeResponse state && state.getLastLogIndex() > 0)
+                    .exceptionally(_ -> false)
+                    .join();
+        } finally {
+            peer.closeChannel();
+        }
+    }
+}

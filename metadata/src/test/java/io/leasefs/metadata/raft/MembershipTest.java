@@ -1,0 +1,159 @@
+package io.leasefs.metadata.raft;
+
+import static io.leasefs.metadata.raft.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipTest {
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private TestGroup group;
+
+    private List<TestMember> firstMembers;
+
+    @BeforeEach
+    void startGroup() throws IOException {
+        group = new TestGroup(directory, 3, TestGroup.FREQUENT_IMAGES);
+        firstMembers = List.copyOf(group.members);
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    @Test
+    void transfersLeadershipToEachMemberAndRefusesOthers() throws IOException {
+        for (TestMember successor : firstMembers) {
+            transferLeadership(successor);
+            group.commitEntries(2);
+        }
+        TestMember stoppedMember = group.getOtherMembers(group.waitForLeader()).getFirst();
+        stoppedMember.stop();
+        group.assertAcknowledgedEntriesEverywhere();
+
+        assertThat(group.waitForLeader().transferLeadership(stoppedMember)).contains("does not answer");
+        assertThat(group.waitForLeader().transferLeadership(group.addMember())).contains("is not one of the members");
+    }
+
+    @Test
+    void replacesEveryMemberThroughImages() throws IOException {
+        group.commitEntriesUntil(
+                "the logs are purged", () -> firstMembers.stream().allMatch(TestMember::hasPurgedLog));
+        for (int index = 0; index < firstMembers.size(); index++) {
+            TestMember addedMember = group.addMember();
+            waitUntil(
+                    "it knows the members",
+                    () -> addedMember.findAlert("not_a_member").isPresent());
+            setMembers(group.members.subList(index + 1, index + 4));
+            firstMembers.get(index).stop();
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+        assertThat(group.waitForLeader().setMembers(group.members.subList(2, 6)))
+                .contains("1, 3 or 5 members");
+        assertThat(group.waitForLeader().setMembers(group.members.subList(2, 5)))
+                .contains("does not answer");
+    }
+
+    @Test
+    void refusesMemberOfAnotherGroup() throws IOException {
+        TestMember foreignMember = group.addMember();
+        foreignMember.stop();
+        foreignMember.configuredAddresses = List.of(foreignMember.address);
+        foreignMember.start();
+        waitUntil("it leads its own group", foreignMember::isLeader);
+
+        assertThat(firstMembers.getFirst().setMembers(group.members.subList(1, 4)))
+                .contains("belongs to the group [" + foreignMember.address);
+    }
+
+    /** The first three members would be a whole group to the returning member, and none of them has the entries. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void memberThatForgotTheGrowthCannotUndoAcknowledgedEntries(boolean isDiskEmpty) throws IOException {
+        TestMember forgetfulMember = firstMembers.getFirst();
+        List<TestMember> laggingMembers = firstMembers.subList(1, 3);
+        Path oldDisk = Files.createDirectory(directory.resolve("old-disk"));
+        if (!isDiskEmpty) {
+            FileUtils.copyDirectory(forgetfulMember.directory.toFile(), oldDisk.toFile());
+        }
+        List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
+        setMembers(group.members);
+        group.assertAcknowledgedEntriesEverywhere();
+        laggingMembers.forEach(member -> member.isIsolated = true);
+        group.commitEntries(3);
+        addedMembers.forEach(TestMember::stop);
+        forgetfulMember.stop();
+        DurableFiles.deletePath(forgetfulMember.directory);
+        Files.move(oldDisk, forgetfulMember.directory);
+        waitUntil(
+                "the isolated members step down", () -> laggingMembers.stream().noneMatch(TestMember::isLeader));
+        laggingMembers.forEach(member -> member.isIsolated = false);
+        forgetfulMember.start();
+
+        group.assertNoElection();
+        assertThat(forgetfulMember.findAlert("vote_gate_closed").orElseThrow().getCause())
+                .contains(addedMembers.getFirst().address, addedMembers.getLast().address);
+        TestGroup.startMembers(addedMembers);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    /** The entry with both member lists is either on the leader alone, or committed without its successor. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsEntriesAcrossRestartOfAllMembersDuringChange(boolean isJointEntryCommitted) throws IOException {
+        List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
+        group.members.forEach(
+                member -> member.dropsRequest = (_, request) -> hasGrownMembership(request, !isJointEntryCommitted));
+        waitUntil("a member has logged the change", () -> {
+            group.waitForLeader().startSettingMembers(group.members);
+            return firstMembers.stream()
+                    .map(TestMember::getMembership)
+                    .anyMatch(membership -> membership.getAddressesCount() == 5
+                            && membership.getOldAddressesList().isEmpty() == isJointEntryCommitted);
+        });
+        group.members.forEach(TestMember::stop);
+        group.members.forEach(member -> member.dropsRequest = (_, _) -> false);
+        DurableFiles.deletePath(addedMembers.getFirst().directory);
+        TestGroup.startMembers(group.members);
+
+        group.commitEntries(3);
+        setMembers(group.members);
+        group.assertAcknowledgedEntriesEverywhere();
+        firstMembers.subList(0, 2).forEach(TestMember::stop);
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    private static boolean hasGrownMembership(Message request, boolean isJoint) {
+        return request instanceof AppendEntriesRequest append
+                && append.getEntriesList().stream()
+                        .anyMatch(entry -> entry.getPeersCount() == 5 && (entry.getOldPeersCount() > 0) == isJoint);
+    }
+
+    private void setMembers(List<TestMember> members) {
+        waitUntil(
+                "the membership commits",
+                () -> group.waitForLeader().setMembers(members).isEmpty());
+    }
+
+    private void transferLeadership(TestMember successor) {
+        waitUntil("the successor leads", () -> {
+            group.waitForLeader().transferLeadership(successor);
+            return successor.isLeader();
+        });
+    }
+}
