@@ -89,7 +89,11 @@ public record ClientConfig(
 
     /** Reads a properties file. */
     public static ClientConfig load(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(path, KNOWN_KEYS);
+        return readFrom(path, PropertiesFile.load(path, KNOWN_KEYS));
+    }
+
+    /** Reads the client's settings from {@code file}, which was loaded from {@code path} and may have others too. */
+    public static ClientConfig readFrom(Path path, PropertiesFile file) throws ConfigException {
         ClientConfig defaults = create(file.getString(CLUSTER_ID), file.getAddresses(METADATA_ADDRESSES));
         try {
             return new ClientConfig(

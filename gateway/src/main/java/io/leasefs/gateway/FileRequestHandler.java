@@ -28,7 +28,7 @@ final class FileRequestHandler implements HttpServer.RequestHandler {
 
     @Override
     public void handleRequest(HttpExchange exchange) throws IOException {
-        LeaseFsClient client = sharedClient;
+        LeaseFsClient client = sharedClient.withToken(exchange.getToken());
         String path = parseFilePath(exchange.getPath());
         exchange.requireMethod("GET", "HEAD", "PUT", "POST", "DELETE");
         switch (exchange.getMethod()) {

@@ -37,7 +37,7 @@ public record GatewayConfig(
             throw file.createError(MAX_REQUESTS, "must be between 1 and " + MAX_REQUEST_COUNT_LIMIT);
         }
         return new GatewayConfig(
-                ClientConfig.create(file.getString("cluster.id"), file.getAddresses("metadata.addresses")),
+                ClientConfig.readFrom(path, file),
                 file.getAddress(ADDRESS),
                 readDuration(file, FLUSH_INTERVAL, Duration.ofSeconds(1)),
                 readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
+import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -120,8 +121,12 @@ public final class HttpExchange {
     }
 
     /** Returns the unverified bearer token or Basic password, and refuses a request without one with status 401. */
-    public String getToken() throws HttpStatusException {
-        return RequestParsers.parseToken(getHeader("Authorization"));
+    public Token getToken() throws HttpStatusException {
+        Token token = Token.fromText(RequestParsers.parseToken(getHeader("Authorization")));
+        if (token.equals(Token.NONE)) {
+            throw new HttpStatusException(HttpStatus.UNAUTHORIZED_401, "the token is malformed");
+        }
+        return token;
     }
 
     /** Passes the request body to {@code consumer} as it arrives. Throws unless all of it arrives. */

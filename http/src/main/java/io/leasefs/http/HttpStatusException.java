@@ -16,6 +16,8 @@ public final class HttpStatusException extends IOException {
     static HttpStatusException fromClusterError(LeaseFsException error) {
         int status = switch (error.getCode()) {
             case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST_400;
+            case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED_401;
+            case PERMISSION_DENIED -> HttpStatus.FORBIDDEN_403;
             case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
             case ALREADY_EXISTS, NOT_DIRECTORY, IS_DIRECTORY, DIRECTORY_NOT_EMPTY, LEASE_HELD, LEASE_LOST ->
                 HttpStatus.CONFLICT_409;
