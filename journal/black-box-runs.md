@@ -44,5 +44,7 @@ injection. The real servers passed with three and with five members, on a wipe, 
 At `50cf647`, seed 7 ran for 60 s with three concurrent faults: 46 faults, 11,338 operations, no violation.
 
 An extension of the load after the last fault, meant for slow cores, was reverted: an independent check found that it
-let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUCCESSES` on two busy cores before it, and
-still needs a replacement that is as strict and does not depend on speed.
+let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUCCESSES` on two busy cores before it. On two
+idle cores a restart of all nine JVMs takes over 20 s, and a whole run held 433 operations, so several types succeeded
+only once. The window after the last fault now holds the same CPU time on every machine: 3 s on 16 cores or more, as
+before, and 24 s on two. It does not depend on anything that the cluster does.

@@ -82,6 +82,6 @@ Seeds 1 to 100,000 passed. Of the next 200,000, three failed.
 - 107267 was a stuck repair. A late create followed a deletion within one report interval, so the removal was never
   reported, and the pending delete excluded the only possible copy target for good. Reporting every removal was tried
   first, but a report must describe the present state, and `P1-replica-durability` rightly objected. A stale report on
-  the same stream now ends the pending delete. No scripted test covers this yet.
+  the same stream now ends the pending delete. `ReportRaceTest` scripts the case.
 
 After those fixes, seeds 1 to 100,000 passed again at `50cf647`.

@@ -12,13 +12,23 @@ import static io.leasefs.verification.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.read.AsyncReader;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
+import io.leasefs.verification.simulation.SimulatedProcess;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -102,6 +112,61 @@ class ReportRaceTest extends ScenarioFixture {
         runForSeconds(15);
         assertThat(deletes).isNotEmpty().allMatch(matchDestination(staleServer));
         assertThat(listLocations(0)).hasSameElementsAs(currentServers);
+    }
+
+    @Test
+    void endsDeleteWhoseRemovalIsHiddenByLateCreate() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4));
+        List<Envelope> hellos = recordSends(HELLO);
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        List<Envelope> creates = recordSends(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasCreate));
+        ChunkId chunkId = writeFile(PATH, 1000).getChunkId(0);
+        SimulatedChunkServer returningServer =
+                cluster.listSealedReplicaHolders(chunkId).getFirst();
+        returningServer.crashProcess();
+        runForSeconds(60);
+        waitForReplication(PATH);
+        List<Envelope> deletes = recordSends(matchDelete(chunkId));
+        MessageRule heldDelete = network.holdMessages(matchDelete(chunkId));
+        returningServer.startProcess();
+        waitForMatch(heldDelete);
+        var server = (SimulatedChunkServer) cluster.getNode(deletes.getFirst().destination());
+        Envelope hello = hellos.stream().filter(matchSource(server)).toList().getLast();
+        ServerEndpoint endpoint = ((ReportMessage) hello.message()).getHello().getEndpoint();
+        PipelineRequest.Builder lateCreate =
+                ((PipelineRequest) creates.getLast().message()).toBuilder();
+        lateCreate.getCreateBuilder().setPipelineId(1).setMembers(Protocols.REPLICA_COUNT - 1, endpoint);
+        SimulatedProcess writer = network.addHost("late-writer").startProcess();
+        var connection = writer.connect(
+                Protocols.PIPELINE,
+                endpoint.getAddress(),
+                writer.createLoop(),
+                new ConnectionListener<PipelineResponse>() {
+                    @Override
+                    public void onMessage(PipelineResponse response, ByteBuf payload) {}
+
+                    @Override
+                    public void onClose(Failure cause) {}
+                });
+        cluster.runFor(Duration.ofMillis(50));
+
+        // The deletion and the creation both end within the delay of one report.
+        getDisk(server).setLatency(Duration.ofNanos(10_000), Duration.ofNanos(20_000));
+        List<Envelope> removals =
+                recordSends(matchReplica(chunkId, replica -> replica.getState() == ReplicaState.REMOVED));
+        heldDelete.removeRule();
+        cluster.runFor(Duration.ofMillis(1));
+        connection.send(lateCreate.build());
+        cluster.getChunkServers().stream()
+                .filter(other -> !other.equals(server))
+                .findFirst()
+                .orElseThrow()
+                .crashProcess();
+        waitUntil(() -> server.getReportedReplicas().get(chunkId) != ReplicaState.SEALED, 10);
+        assertThat(removals).isEmpty();
+
+        // The server is now the only possible target for the third replica.
+        waitForReplication(PATH);
     }
 
     @Test
