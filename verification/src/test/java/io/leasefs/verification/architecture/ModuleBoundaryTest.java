@@ -31,7 +31,7 @@ class ModuleBoundaryTest {
             + String.join(
                     "|",
                     "cli|http|gateway",
-                    "protocol\\.(transport|config)",
+                    "protocol\\.(transport|config|credentials|security\\.Token)",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|MetadataNode)",
                     "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
