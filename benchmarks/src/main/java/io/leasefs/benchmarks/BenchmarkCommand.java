@@ -15,7 +15,6 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.ShellCommand;
-import io.leasefs.cli.common.Subcommand;
 import io.leasefs.client.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that every benchmark has: the file system under test, and the faults. The field values are the defaults. */
-abstract class BenchmarkCommand extends Subcommand {
+abstract class BenchmarkCommand extends ReportCommand {
     static final String TARGET_DESCRIPTION =
             "Without --config, --cluster-dir or --hadoop-uri it runs on a temporary local cluster. START counts from the end of the warm-up.";
 
@@ -76,12 +75,6 @@ abstract class BenchmarkCommand extends Subcommand {
     @Nullable
     String pidCommand;
 
-    @Option(
-            names = "--temporary-dir",
-            paramLabel = "DIR",
-            description = "The parent directory of a temporary cluster. Default: ${DEFAULT-VALUE}.")
-    Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
     @Option(names = "--chunk-servers", paramLabel = "N", description = "For a temporary cluster. Default: 6.")
     int chunkServerCount = 6;
 
@@ -93,9 +86,6 @@ abstract class BenchmarkCommand extends Subcommand {
             paramLabel = "log|file",
             description = "For a temporary cluster. Default: ${DEFAULT-VALUE}.")
     StoreType storeType = StoreType.DEFAULT;
-
-    @Option(names = "--json", description = "Print the report as one JSON line last.")
-    boolean isJsonRequested;
 
     /** The cluster under test while {@link #measureStore} runs, if it is local. */
     @Nullable
@@ -109,16 +99,7 @@ abstract class BenchmarkCommand extends Subcommand {
             throws IOException, InterruptedException;
 
     @Override
-    protected final void runCommand() throws IOException, InterruptedException {
-        Report report = runBenchmark();
-        stdout.printLine("%s", report.formatText());
-        report.errors().forEach(error -> reportFailure(new IOException(error)));
-        if (isJsonRequested) {
-            stdout.printLine("%s", report.formatJson());
-        }
-    }
-
-    private Report runBenchmark() throws IOException, InterruptedException {
+    final Report runBenchmark() throws IOException, InterruptedException {
         try {
             checkOptions();
         } catch (IllegalArgumentException e) {

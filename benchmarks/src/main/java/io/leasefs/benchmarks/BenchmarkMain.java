@@ -35,6 +35,9 @@ public final class BenchmarkMain {
                 NamespaceCommand.class,
                 EditsCommand.class,
                 LeasesCommand.class,
+                ScaleCommand.FailoverCommand.class,
+                ScaleCommand.BackgroundCommand.class,
+                EmulateCommand.class,
                 LeasesCommand.WritersCommand.class
             })
     static final class BenchCommand {}

@@ -2,20 +2,27 @@ package io.leasefs.benchmarks;
 
 import io.leasefs.benchmarks.emulation.CommandObserver;
 import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
+import io.leasefs.benchmarks.emulation.EmulatedWriters;
 import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataNodeConfig;
 import java.io.IOException;
+import java.io.OutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** The parts of an emulated cluster as separate processes, for measurements on several machines. */
 @Command(
         name = "emulate",
         description = "Run one part of an emulated cluster. All parts need the same sizes.",
         synopsisSubcommandLabel = "PART",
-        subcommands = {EmulateCommand.NamespaceCommand.class, EmulateCommand.ChunkServersCommand.class})
+        subcommands = {
+            EmulateCommand.NamespaceCommand.class,
+            EmulateCommand.ChunkServersCommand.class,
+            EmulateCommand.WritersCommand.class
+        })
 final class EmulateCommand {
     abstract static class PartCommand extends Subcommand {
         @Mixin
@@ -53,6 +60,24 @@ final class EmulateCommand {
                     CommandObserver.NONE)) {
                 servers.startServers(0, sizeOptions.chunkServerCount);
                 Thread.currentThread().join();
+            }
+        }
+    }
+
+    @Command(
+            name = "writers",
+            description = "Renew the sessions of a range of leases, each with its own client, until stdin ends.")
+    static final class WritersCommand extends Subcommand {
+        @Parameters(paramLabel = "START", description = "The index of the first lease, from 0.")
+        int startIndex;
+
+        @Parameters(paramLabel = "END", description = "The index after the last lease.")
+        int endIndex;
+
+        @Override
+        protected void runCommand() throws IOException {
+            try (var _ = new EmulatedWriters(loadClientConfig(), startIndex, endIndex)) {
+                System.in.transferTo(OutputStream.nullOutputStream());
             }
         }
     }

@@ -149,6 +149,7 @@ public final class MetadataServer implements LogStateMachine {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setServer(editLog.getStatus().toBuilder()
                         .setIsLeader(leader != null)
+                        .setReportedServerCount(getStorage().countReportedServers())
                         .setAppliedIndex(state.getAppliedIndex()));
         if (leader != null) {
             status.setFileCount(state.getNamespace().getFileCount())

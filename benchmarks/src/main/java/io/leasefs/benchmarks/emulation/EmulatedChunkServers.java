@@ -64,6 +64,14 @@ public final class EmulatedChunkServers implements AutoCloseable {
                 .toList();
     }
 
+    /** Counts the sealed replicas of the servers from {@code startIndex} up to {@code endIndex}, exclusive. */
+    public long countSealedReplicas(int startIndex, int endIndex) {
+        return servers.subList(startIndex, endIndex).stream()
+                .mapToLong(server -> server.inventory.getReplicaCount()
+                        - server.inventory.listNonCurrentReplicas().size())
+                .sum();
+    }
+
     @Override
     public void close() {
         stopServers(0, servers.size());

@@ -30,7 +30,7 @@ public final class SyntheticNamespace {
     /** The epoch of every file, and the version of every chunk. */
     public static final long EPOCH = 1;
 
-    static final int OPEN_CHUNKS_PER_FILE = 3;
+    public static final int OPEN_CHUNKS_PER_FILE = 3;
     static final long FIRST_FILE_ID = 1024;
     private static final String LIVE_PATH = "/live";
     private static final int DAY_COUNT = 21;

@@ -41,6 +41,14 @@ public final class ServerDirectory {
         return Collections.unmodifiableCollection(servers.values());
     }
 
+    /** Counts the connected servers whose full report is applied. */
+    public int countReportedServers() {
+        return (int) servers.values().stream()
+                .map(ServerState::getStream)
+                .filter(stream -> stream.isOpen && stream.isReportComplete)
+                .count();
+    }
+
     private boolean hasSpace(ServerState server) {
         return server.usage.getAvailableBytes() >= chunkSizeBytes;
     }

@@ -156,6 +156,10 @@ public final class StorageManager {
         requireNonNull(leader).runAdminCommand(request, callback);
     }
 
+    public int countReportedServers() {
+        return directory.countReportedServers();
+    }
+
     /** Sets {@code storage} and adds {@code alerts}. Only a leader calls it. */
     public void describeStorage(ClusterStatus.Builder status) {
         requireNonNull(leader).describeStorage(status);

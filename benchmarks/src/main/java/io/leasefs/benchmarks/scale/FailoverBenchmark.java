@@ -1,0 +1,200 @@
+package io.leasefs.benchmarks.scale;
+
+import com.google.common.base.Stopwatch;
+import io.leasefs.benchmarks.emulation.ClusterSize;
+import io.leasefs.benchmarks.emulation.SyntheticNamespace;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes a {@link ScaleCluster} through five changes of leader: a first start with late chunk servers, a killed leader,
+ * a paused leader, a restart of all metadata servers, and a killed leader with late and dead chunk servers. Each new
+ * leader finds {@link SeededAnomalies}, which it must leave alone until its view is complete and then repair.
+ */
+public final class FailoverBenchmark {
+    private static final int EXPECTED_TERM_COUNT = 5;
+
+    /** The leases that {@link ServiceProbe} needs: one that allocates, and one to recover in each hot failover. */
+    private static final int PROBE_LEASE_COUNT = 3;
+
+    /** How long a leader with an incomplete view is watched for commands. */
+    private static final Duration OBSERVATION_TIME = Duration.ofSeconds(2);
+
+    private final ScaleCluster cluster;
+    private final int editsPerSecond;
+    private final SeededAnomalies anomalies;
+    private final LocationChecker locations;
+    private final int serverCount;
+    private final int lateServerCount;
+    private int recoveredLeaseCount;
+
+    private FailoverBenchmark(ScaleCluster cluster, int editsPerSecond) {
+        this.cluster = cluster;
+        this.editsPerSecond = editsPerSecond;
+        anomalies = new SeededAnomalies(cluster);
+        locations = new LocationChecker(cluster);
+        serverCount = cluster.getServerCount();
+        lateServerCount = Math.ceilDiv(serverCount, 100);
+    }
+
+    /** Runs all steps, with a load of {@code editsPerSecond} during the two hot failovers. */
+    public static FailoverReport runBenchmark(ClusterSize size, int editsPerSecond, Path temporaryDirectory)
+            throws IOException, InterruptedException {
+        int leaseCount = size.leaseCount() + PROBE_LEASE_COUNT;
+        var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount));
+        try (var cluster = new ScaleCluster(namespace, temporaryDirectory)) {
+            cluster.printProgress("Measuring the memory of a metadata server without chunks");
+            MemoryUsage emptyMemory =
+                    measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), temporaryDirectory);
+            return new FailoverBenchmark(cluster, editsPerSecond).runSteps(size, emptyMemory);
+        }
+    }
+
+    private static MemoryUsage measureEmptyCluster(ClusterSize size, Path temporaryDirectory) throws IOException {
+        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), temporaryDirectory)) {
+            cluster.startServers();
+            return cluster.measureMemory();
+        }
+    }
+
+    private FailoverReport runSteps(ClusterSize size, MemoryUsage emptyMemory)
+            throws IOException, InterruptedException {
+        startWithLateServers();
+        cluster.printProgress("Measuring memory");
+        MemoryUsage memory = cluster.measureMemory();
+        cluster.startWriters();
+        ServiceTimes leaderKilled;
+        ServiceTimes leaderPaused;
+        try (var load = new BackgroundEdits(cluster, editsPerSecond)) {
+            leaderKilled = measureHotFailover(false);
+            leaderPaused = measureHotFailover(true);
+            load.stopAndVerify();
+        }
+
+        cluster.printProgress("Restarting all metadata servers");
+        LocalCluster.killNodes(cluster.processes.getMetadataServers());
+        anomalies.seedAnomalies();
+        var timeSinceStart = Stopwatch.createStarted();
+        cluster.startMetadataServers();
+        cluster.getLeaderStatus();
+        double coldLeaderSeconds = ScaleCluster.getSeconds(timeSinceStart);
+        cluster.waitForCompleteView();
+        double coldViewSeconds = ScaleCluster.getSeconds(timeSinceStart);
+        verifyRepair();
+
+        failOverWithAbsentServers();
+        long lostLeaseCount = cluster.namespace.getSize().leaseCount()
+                - recoveredLeaseCount
+                - cluster.getLeaderStatus().getOpenFileCount();
+        long prematureCount = cluster.auditor.getPrematureCount();
+        List<String> errors = new ArrayList<>(locations.getErrors());
+        if (prematureCount != 0) {
+            errors.add(prematureCount + " deletes and copies were issued before the view was complete");
+        }
+        if (lostLeaseCount != 0) {
+            errors.add(lostLeaseCount + " leases of live writers were recovered");
+        }
+        double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
+        long fileCount = cluster.namespace.getClosedFileCount();
+        return new FailoverReport(
+                size.chunkCount(),
+                fileCount,
+                serverCount,
+                size.leaseCount(),
+                Math.max(leaderKilled.computeMaxSeconds(), leaderPaused.computeMaxSeconds()),
+                leaderKilled,
+                leaderPaused,
+                coldLeaderSeconds,
+                coldViewSeconds,
+                namespaceBytes / size.chunkCount(),
+                namespaceBytes / fileCount,
+                memory,
+                emptyMemory,
+                cluster.getHeapLimitBytes(),
+                prematureCount,
+                anomalies.getRepairedCount(),
+                locations.getCheckedChunkCount(),
+                locations.getMismatchCount(),
+                cluster.auditor.getTermCount() - EXPECTED_TERM_COUNT,
+                lostLeaseCount,
+                errors);
+    }
+
+    private void startWithLateServers() throws IOException, InterruptedException {
+        cluster.printProgress("Starting with %d late chunk servers".formatted(lateServerCount));
+        anomalies.seedAnomalies();
+        cluster.chunkServers.startServers(lateServerCount, serverCount);
+        cluster.startMetadataServers();
+        observeIncompleteView(serverCount - lateServerCount);
+        cluster.chunkServers.startServers(0, lateServerCount);
+        verifyRepair();
+    }
+
+    private ServiceTimes measureHotFailover(boolean isPause) throws IOException, InterruptedException {
+        cluster.waitForHotFollowers();
+        Thread.sleep(OBSERVATION_TIME);
+        LocalNode leader = cluster.processes.waitForLeader();
+        cluster.printProgress((isPause ? "Pausing " : "Killing ") + leader);
+        var timeSinceFault = Stopwatch.createStarted();
+        if (isPause) {
+            leader.pause();
+        } else {
+            // LocalNode.kill returns only when the kernel has freed the whole heap.
+            ProcessHandle.of(leader.findPid().orElseThrow()).orElseThrow().destroyForcibly();
+        }
+        var probe = new ServiceProbe(cluster, locations, timeSinceFault, ++recoveredLeaseCount);
+        anomalies.seedAnomalies();
+        ServiceTimes times = probe.waitForService();
+        if (isPause) {
+            leader.resume();
+        } else {
+            leader.kill();
+            cluster.processes.startNode(leader);
+        }
+        verifyRepair();
+        return times;
+    }
+
+    private void failOverWithAbsentServers() throws IOException, InterruptedException {
+        cluster.printProgress(
+                "Killing the leader, with %d late chunk servers and a dead one".formatted(lateServerCount));
+        int deadServerIndex = serverCount - 1;
+        cluster.chunkServers.stopServers(0, lateServerCount);
+        cluster.chunkServers.stopServers(deadServerIndex, serverCount);
+        anomalies.excludeServer(deadServerIndex);
+        cluster.processes.waitForLeader().kill();
+        anomalies.seedAnomalies();
+        observeIncompleteView(deadServerIndex - lateServerCount);
+        cluster.chunkServers.startServers(0, lateServerCount);
+        observeIncompleteView(deadServerIndex);
+        cluster.declareServersDead(deadServerIndex, serverCount);
+        anomalies.waitForRepair();
+    }
+
+    private void observeIncompleteView(int runningServerCount) throws IOException, InterruptedException {
+        cluster.waitUntil(
+                () -> cluster.countServers(ChunkServerStatus.State.LIVE) == runningServerCount,
+                "running chunk servers are not live");
+        Thread.sleep(OBSERVATION_TIME);
+    }
+
+    private void verifyRepair() throws IOException {
+        anomalies.waitForRepair();
+        cluster.waitUntil(
+                () -> {
+                    StorageStatus storage = cluster.getLeaderStatus().getStorage();
+                    return storage.getUnderReplicatedChunkCount() + storage.getPendingDeleteCount() == 0;
+                },
+                "the leader has unfinished repairs");
+        cluster.printProgress("The seeded chunks are repaired");
+        cluster.waitForHotFollowers();
+        locations.checkSample();
+    }
+}

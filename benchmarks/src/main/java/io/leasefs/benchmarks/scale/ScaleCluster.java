@@ -1,0 +1,241 @@
+package io.leasefs.benchmarks.scale;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
+import com.sun.management.OperatingSystemMXBean;
+import io.leasefs.benchmarks.emulation.ClusterSize;
+import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
+import io.leasefs.benchmarks.emulation.MetadataClients;
+import io.leasefs.benchmarks.emulation.SyntheticImage;
+import io.leasefs.benchmarks.emulation.SyntheticNamespace;
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.Launcher;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.cli.node.NodeConfigFiles;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Three real metadata server processes on a {@link SyntheticNamespace}, with emulated chunk servers and writers. */
+final class ScaleCluster implements Closeable {
+    /** A writer holds three sockets while there is no leader, and a process has a limited number. */
+    private static final int WRITERS_PER_PROCESS = 4500;
+
+    // The heap sizing rule of docs/operations.md, for files of 60 chunks.
+    private static final long BASE_HEAP_BYTES = 512 << 20;
+    private static final long HEAP_BYTES_PER_CHUNK = 32;
+    private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
+
+    final SyntheticNamespace namespace;
+    final LocalCluster processes;
+    final CommandAuditor auditor;
+    final EmulatedChunkServers chunkServers;
+    final ClientConfig clientConfig;
+    final MetadataClient client;
+    private final Closer resources = Closer.create();
+    private final Duration timeout;
+    private final Stopwatch runTime = Stopwatch.createStarted();
+
+    /** A condition that is polled. */
+    interface Condition {
+        boolean isMet() throws IOException;
+    }
+
+    /** Generates the stored state in a new subdirectory of {@code parentDirectory}, and starts nothing. */
+    ScaleCluster(SyntheticNamespace namespace, Path parentDirectory) throws IOException {
+        this.namespace = namespace;
+        timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000);
+        checkMemory();
+        try {
+            processes = LocalCluster.createTemporary(
+                    parentDirectory, ClusterSettings.DEFAULT.withPolicy(MetadataSettings.DEFAULT));
+            resources.register(processes::close);
+            installImages();
+            clientConfig = ClientConfig.load(processes.getClientConfigFile()).withOperationTimeout(timeout);
+            auditor = new CommandAuditor(getServerCount());
+            chunkServers = new EmulatedChunkServers(
+                    namespace, clientConfig.clusterId(), clientConfig.metadataAddresses(), auditor);
+            resources.register(chunkServers::close);
+            var clients = new MetadataClients(clientConfig, 1);
+            resources.register(clients::close);
+            client = clients.createClient();
+        } catch (IOException | RuntimeException error) {
+            resources.close();
+            throw error;
+        }
+    }
+
+    int getServerCount() {
+        return namespace.getSize().chunkServerCount();
+    }
+
+    long getHeapLimitBytes() {
+        ClusterSize size = namespace.getSize();
+        return BASE_HEAP_BYTES
+                + HEAP_BYTES_PER_CHUNK * size.chunkCount()
+                + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount());
+    }
+
+    void printProgress(String step) {
+        System.err.printf(Locale.ROOT, "%6.1f s  %s%n", getSeconds(runTime), step);
+    }
+
+    static double getSeconds(Stopwatch stopwatch) {
+        return stopwatch.elapsed().toMillis() / 1e3;
+    }
+
+    /** Starts the writers in child processes, which exit when this process closes their stdin or exits. */
+    void startWriters() throws IOException {
+        int leaseCount = namespace.getSize().leaseCount();
+        for (int startIndex = 0; startIndex < leaseCount; startIndex += WRITERS_PER_PROCESS) {
+            int endIndex = Math.min(leaseCount, startIndex + WRITERS_PER_PROCESS);
+            ProcessBuilder builder = createCommand(
+                    "bench", "emulate", "writers", Integer.toString(startIndex), Integer.toString(endIndex));
+            builder.environment().put("LEASEFS_JAVA_OPTIONS", "-Xmx1g");
+            resources.register(builder.start()::destroyForcibly);
+        }
+    }
+
+    /** Returns a builder for a {@code leasefs} command that is a client of this cluster. */
+    ProcessBuilder createCommand(String... arguments) {
+        ProcessBuilder builder = Launcher.createProcessBuilder(
+                "--config", processes.getClientConfigFile().toString());
+        builder.command().addAll(List.of(arguments));
+        return builder.redirectError(ProcessBuilder.Redirect.INHERIT);
+    }
+
+    /** Starts the metadata servers and all chunk servers, and waits until every report is applied. */
+    void startServers() throws IOException {
+        chunkServers.startServers(0, getServerCount());
+        startMetadataServers();
+        waitForCompleteView();
+        waitForHotFollowers();
+    }
+
+    void startMetadataServers() throws IOException {
+        processes.startNodes(processes.getMetadataServers());
+    }
+
+    void waitForCompleteView() throws IOException {
+        waitUntil(() -> getLeaderStatus().getStorage().getIsViewComplete(), "the leader's view is incomplete");
+    }
+
+    /** Waits until every metadata server has applied the full report of every chunk server. */
+    void waitForHotFollowers() throws IOException {
+        waitUntil(
+                () -> processes.surveyMetadataServers().getStatuses().stream()
+                                .filter(status -> status.getServer().getReportedServerCount() == getServerCount()
+                                        && !status.getServer()
+                                                .getLeaderAddress()
+                                                .isEmpty())
+                                .count()
+                        == processes.getMetadataServers().size(),
+                "a metadata server lacks reports");
+    }
+
+    ClusterStatus getLeaderStatus() throws IOException {
+        return callLeader(MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()))
+                .getClusterStatus();
+    }
+
+    long countServers(ChunkServerStatus.State state) throws IOException {
+        return getLeaderStatus().getStorage().getServersList().stream()
+                .filter(server -> server.getState() == state)
+                .count();
+    }
+
+    /** Declares the stopped servers from {@code startIndex} up to {@code endIndex} dead, as an operator does. */
+    void declareServersDead(int startIndex, int endIndex) throws IOException {
+        waitUntil(
+                () -> countServers(ChunkServerStatus.State.SILENT) == endIndex - startIndex,
+                "the leader has not seen the chunk servers stop");
+        auditor.markServersDead(startIndex, endIndex);
+        callLeader(MetadataRequest.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance())));
+    }
+
+    MetadataResponse callLeader(MetadataRequest.Builder request) throws IOException {
+        return waitForResult(client.callLeader(request));
+    }
+
+    static <T> T waitForResult(CompletableFuture<T> future) throws IOException {
+        try {
+            return future.join();
+        } catch (CompletionException error) {
+            throw new IOException(Throwables.getRootCause(error).getMessage(), error);
+        }
+    }
+
+    void waitUntil(Condition condition, String problem) throws IOException {
+        var deadline = new Deadline(timeout);
+        while (!condition.isMet()) {
+            deadline.waitForNextPoll(problem);
+        }
+    }
+
+    /** Measures a follower, because the full collection would depose a leader. */
+    MemoryUsage measureMemory() throws IOException {
+        LocalNode leader = processes.waitForLeader();
+        LocalNode follower = processes.getMetadataServers().stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow();
+        return MemoryUsage.measureProcess(
+                follower.findPid().orElseThrow(() -> new IOException(follower + " has exited")));
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private void checkMemory() throws IOException {
+        long requiredBytes = ClusterSettings.DEFAULT.metadataServerCount() * getHeapLimitBytes() * 5 / 4;
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        if (requiredBytes > totalBytes) {
+            throw new IOException(
+                    "--chunks %d needs %d MiB of memory for three metadata servers, and this machine has %d MiB"
+                            .formatted(namespace.getSize().chunkCount(), requiredBytes >> 20, totalBytes >> 20));
+        }
+    }
+
+    private void installImages() throws IOException {
+        printProgress("Generating %d files with %d chunks"
+                .formatted(namespace.getClosedFileCount(), namespace.getSize().chunkCount()));
+        try {
+            processes.getMetadataServers().parallelStream().forEach(this::installImage);
+        } catch (UncheckedIOException error) {
+            throw error.getCause();
+        }
+    }
+
+    private void installImage(LocalNode node) {
+        try {
+            Files.write(node.getJvmOptionsFile(), List.of("-Xmx" + getHeapLimitBytes(), MemoryUsage.TRACKING_OPTION));
+            SyntheticImage.installImage(namespace, NodeConfigFiles.loadMetadataServerConfig(node.getConfigFile()));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}
