@@ -27,7 +27,7 @@ public final class MetadataClients implements AutoCloseable {
 
     public MetadataClient createClient() {
         return new MetadataClient(
-                loops.next(), network, config.metadataAddresses(), config.operationTimeout(), _ -> {});
+                loops.next(), network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
     }
 
     @Override
