@@ -13,7 +13,7 @@ final class MemberOptions extends NodeOptions {
     /** How long a leader stays without a response from a quorum, and waits for the response to a heartbeat. */
     static final int QUORUM_TIMEOUT_MILLIS = 1000;
 
-    private static final int ELECTION_TIMEOUT_MILLIS = 300;
+    static final int ELECTION_TIMEOUT_MILLIS = 300;
     private static final int MAX_ELECTION_DELAY_MILLIS = 150;
 
     private final PeerTransport transport;

@@ -161,13 +161,12 @@ final class MemberService implements AutoCloseable {
     }
 
     private static Message answerPreVote(NodeImpl node, PreVoteArbiter arbiter, RequestVoteRequest request) {
-        if (arbiter.outranksCandidate(
-                request.getServerId(), MemberMessages.getCandidatePosition(request), System.nanoTime())) {
-            return createRefusal("this member is a better candidate");
-        }
         Message response = node.handlePreVoteRequest(request);
-        if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
-            arbiter.recordGrant(System.nanoTime());
+        if (response instanceof RequestVoteResponse vote
+                && vote.getGranted()
+                && !arbiter.tryGrantPreVote(
+                        request.getServerId(), MemberMessages.getCandidatePosition(request), System.nanoTime())) {
+            return createRefusal("this member is a better candidate");
         }
         return response;
     }

@@ -31,13 +31,15 @@ final class PreVoteArbiter {
         return true;
     }
 
-    /** Returns whether a concurrent candidacy of this member takes precedence: by its log, then by its address. */
-    synchronized boolean outranksCandidate(String address, LogPosition position, long nowNanos) {
-        return nowNanos - lastCandidacyNanos < WINDOW_NANOS
-                && (position.equals(ownPosition) ? ownAddress.compareTo(address) < 0 : position.isBefore(ownPosition));
-    }
-
-    synchronized void recordGrant(long nowNanos) {
+    /** Records a grant, unless a concurrent candidacy of this member takes precedence: by log, then by address. */
+    synchronized boolean tryGrantPreVote(String address, LogPosition position, long nowNanos) {
+        if (nowNanos - lastCandidacyNanos < WINDOW_NANOS
+                && (position.equals(ownPosition)
+                        ? ownAddress.compareTo(address) < 0
+                        : position.isBefore(ownPosition))) {
+            return false;
+        }
         lastGrantNanos = nowNanos;
+        return true;
     }
 }

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.wire.ProbeResponse;
@@ -16,7 +17,6 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -75,9 +75,9 @@ final class RaftMember implements AutoCloseable {
             throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
         }
         // JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit.
-        logManager = (LogManager) readNodeField("logManager");
+        logManager = (LogManager) NodeInternals.readField(node, "logManager");
         // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
-        commitIndex = ((BallotBox) readNodeField("ballotBox"))::getLastCommittedIndex;
+        commitIndex = ((BallotBox) NodeInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         membership = readLoggedMembership();
         gate.setInitialMembership(membership);
@@ -97,21 +97,22 @@ final class RaftMember implements AutoCloseable {
         return Collections.disjoint(storedMembers, context.memberAddresses());
     }
 
-    private Object readNodeField(String name) {
-        try {
-            Field field = NodeImpl.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(node);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
-        }
-    }
-
     /** Lets the member lead, once the state machine can reach it through the edit log, and starts to probe. */
     void activateMember() {
         bridge.allowLeadership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var watchdog = new ElectionWatchdog(() -> NodeInternals.handleElectionTimeout(node));
+        maintenanceThread.scheduleWithFixedDelay(
+                () -> checkLeaderSilence(watchdog), 0, ElectionWatchdog.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkLeaderSilence(ElectionWatchdog watchdog) {
+        try {
+            watchdog.checkSilence(NodeInternals.getLastLeaderContactMillis(node), Utils.monotonicMs());
+        } catch (RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
     }
 
     NodeImpl getNode() {

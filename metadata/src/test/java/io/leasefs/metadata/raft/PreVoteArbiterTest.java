@@ -11,20 +11,19 @@ class PreVoteArbiterTest {
 
     @Test
     void ranksConcurrentCandidatesByLogThenAddressUntilWindowEnds() {
-        assertThat(arbiter.outranksCandidate("c", POSITION, 0)).isFalse();
         assertThat(arbiter.tryStartCandidacy("b", POSITION, 0)).isTrue();
 
-        assertThat(arbiter.outranksCandidate("c", POSITION, 1)).isTrue();
-        assertThat(arbiter.outranksCandidate("a", POSITION, 1)).isFalse();
-        assertThat(arbiter.outranksCandidate("a", new LogPosition(2, 9), 1)).isTrue();
-        assertThat(arbiter.outranksCandidate("c", new LogPosition(2, 11), 1)).isFalse();
-        assertThat(arbiter.outranksCandidate("c", POSITION, PreVoteArbiter.WINDOW_NANOS))
-                .isFalse();
+        assertThat(arbiter.tryGrantPreVote("c", POSITION, 1)).isFalse();
+        assertThat(arbiter.tryGrantPreVote("a", POSITION, 1)).isTrue();
+        assertThat(arbiter.tryGrantPreVote("a", new LogPosition(2, 9), 1)).isFalse();
+        assertThat(arbiter.tryGrantPreVote("c", new LogPosition(2, 11), 1)).isTrue();
+        assertThat(arbiter.tryGrantPreVote("c", POSITION, PreVoteArbiter.WINDOW_NANOS))
+                .isTrue();
     }
 
     @Test
     void withholdsOwnCandidacyAfterGrantUntilWindowEnds() {
-        arbiter.recordGrant(0);
+        assertThat(arbiter.tryGrantPreVote("c", POSITION, 0)).isTrue();
 
         assertThat(arbiter.tryStartCandidacy("b", POSITION, 1)).isFalse();
         assertThat(arbiter.tryStartCandidacy("b", POSITION, PreVoteArbiter.WINDOW_NANOS))
