@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.report;
 
+import com.google.protobuf.Message;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -23,9 +25,10 @@ final class PacedQueue {
     }
 
     /** Queues {@code action}, unless an equal {@code command} is queued or the queue is full. */
-    void addCommand(Object command, Runnable action) {
+    void addCommand(Message command, Runnable action) {
         if (actionsByCommand.size() < MAX_QUEUED_COUNT) {
-            actionsByCommand.putIfAbsent(command, action);
+            // The first call of a message's hashCode() loads protobuf's descriptors, which blocks the loop for 130 ms.
+            actionsByCommand.putIfAbsent(List.of(command.getClass(), command.toByteString()), action);
         }
         scheduleStep(0);
     }

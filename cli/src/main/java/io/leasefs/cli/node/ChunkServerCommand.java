@@ -16,6 +16,8 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
-        return ChunkServerNode.start(config, settings);
+        ChunkServerNode node = ChunkServerNode.start(config, settings);
+        ClassPreloader.startPreloading(ChunkServerNode.class);
+        return node;
     }
 }

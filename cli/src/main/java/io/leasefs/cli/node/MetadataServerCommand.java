@@ -14,6 +14,8 @@ public final class MetadataServerCommand extends StorageNodeCommand {
         if (shouldFormat) {
             MetadataNode.formatStorage(config);
         }
-        return MetadataNode.start(config);
+        MetadataNode node = MetadataNode.start(config);
+        ClassPreloader.startPreloading(MetadataNode.class);
+        return node;
     }
 }

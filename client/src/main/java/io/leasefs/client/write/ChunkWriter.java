@@ -8,7 +8,6 @@ import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -61,7 +60,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> reserveResult;
-    private @Nullable LeaseFsException lastProblem;
+    private @Nullable Failure lastProblem;
     private WriteBuffer.State bufferState;
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
@@ -156,14 +155,14 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     public void onChunkLogged(WriterChunk chunk) {
         chunk.setListener(this);
         chunks.addChunk(chunk);
-        if (lastProblem instanceof NoSpaceException || window.isEmpty()) {
+        if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
             lastProblem = null;
         }
     }
 
     @Override
     public void onAttemptFailed(LeaseFsException cause) {
-        lastProblem = cause;
+        lastProblem = cause.getFailure();
         if (WriterLease.isFatal(cause)) {
             abort(WriterLease.toStreamFailure(cause));
         }
@@ -201,9 +200,12 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             abort(LeaseFsException.fromFailure(failure));
             return;
         }
-        LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
+        // A failed server breaks thousands of chunks in one task, so this formats no text and creates no exception.
+        if (LOG.isDebugEnabled()) {
+            LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
+        }
         group.recordFailure(failure);
-        lastProblem = LeaseFsException.fromFailure(failure);
+        lastProblem = failure;
         if (chunk.equals(chunks.getActiveChunk())) {
             leaveActiveChunk();
         }
@@ -331,10 +333,11 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         WriterChunk activeChunk = chunks.getActiveChunk();
         if (waitNanos >= group.getFlushTimeout().toNanos()) {
             fail(createTimeout(activeChunk));
-        } else if (lastProblem instanceof NoSpaceException noSpace
+        } else if (lastProblem != null
+                && lastProblem.getCode() == ErrorCode.NO_SPACE
                 && activeChunk == null
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
-            fail(noSpace);
+            fail(LeaseFsException.fromFailure(lastProblem));
         } else {
             if (activeChunk != null && window.hasPacketsInFlight()) {
                 switchIfLate(activeChunk);
