@@ -169,6 +169,7 @@ final class RaftMember implements AutoCloseable {
             gate.findAlert(lastSeenPosition).ifPresent(status::addAlerts);
         }
         status.addAllAlerts(admissionControl.getAlerts());
+        imageScheduler.describeImage(status.setLogBytes(state.getLog().getSizeBytes()));
         List<String> members = membership.getAddressesList();
         if (!members.contains(context.address())) {
             status.addAlerts(Alerts.createAlert(
