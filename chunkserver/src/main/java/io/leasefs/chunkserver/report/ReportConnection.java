@@ -32,9 +32,13 @@ import org.jspecify.annotations.Nullable;
  * <p>It queues the ids of changed chunks, and reads their state when it sends them, so that a slow receiver gets only
  * the latest state. No other message is sent while a change is queued; results, digests and slices therefore never
  * precede the changes that they reflect. A connection whose queues overflow closes, and the next one starts anew.
+ *
+ * <p>Only the hello is sent before the peer has answered. Describing every open replica takes milliseconds of the loop,
+ * and the attempts to reach a failed peer would repeat that several times per second.
  */
 final class ReportConnection implements ConnectionListener<ReportCommand> {
-    private static final int MAX_ITEMS_PER_MESSAGE = 16_384;
+    private static final int MAX_ITEMS_PER_MESSAGE = 512;
+    private static final Duration STEP_DELAY = Duration.ofMillis(1);
     private static final int MAX_QUEUED_COUNT = 1 << 17;
     private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
@@ -45,13 +49,13 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private final ReplicaTable table;
     private final Consumer<String> closeHandler;
     private final Connection<ReportMessage> connection;
-    private final SequencedSet<ChunkId> changedChunkIds;
-    private final int maxChangedCount;
+    private final SequencedSet<ChunkId> changedChunkIds = new LinkedHashSet<>();
     private final Queue<FenceResult> fenceResults = new ArrayDeque<>();
     private final Queue<ReportMessage.Builder> queuedMessages = new ArrayDeque<>();
     private @Nullable List<LeaseId> heartbeatLeases;
     private @Nullable LeaderTerm acknowledgedTerm;
     private @Nullable ChunkId lastSlicedChunkId;
+    private int maxChangedCount = MAX_QUEUED_COUNT;
     private long pulledSliceCount;
     private int unansweredHeartbeatCount;
     private boolean isLastSliceSent;
@@ -64,12 +68,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         this.service = service;
         this.table = service.table;
         this.closeHandler = closeHandler;
-        this.changedChunkIds = new LinkedHashSet<>(table.listNonCurrentChunkIds());
-        this.maxChangedCount = changedChunkIds.size() + MAX_QUEUED_COUNT;
         this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
         sendMessage(ReportMessage.newBuilder().setHello(service.describeServer()));
-        sendChanges();
-        scheduleSend();
     }
 
     boolean hasReceived() {
@@ -77,23 +77,23 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     }
 
     void queueChange(ChunkId chunkId) {
-        if (!isClosed) {
+        if (hasReceived && !isClosed) {
             changedChunkIds.add(chunkId);
-            scheduleSend();
+            scheduleSend(BATCH_DELAY);
         }
     }
 
     void queueFenceResult(FenceResult result) {
         if (!isClosed) {
             fenceResults.add(result);
-            scheduleSend();
+            scheduleSend(BATCH_DELAY);
         }
     }
 
     void queueMessage(ReportMessage.Builder message) {
         if (!isClosed) {
             queuedMessages.add(message);
-            scheduleSend();
+            scheduleSend(BATCH_DELAY);
         }
     }
 
@@ -117,7 +117,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     @Override
     public void onMessage(ReportCommand command, ByteBuf payload) {
-        hasReceived = true;
+        if (!hasReceived) {
+            startReport();
+        }
         unansweredHeartbeatCount = 0;
         if (command.hasTerm()) {
             service.commandProcessor.processCommand(this, command);
@@ -138,13 +140,21 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         close(cause.getMessage());
     }
 
-    private void scheduleSend() {
+    private void startReport() {
+        hasReceived = true;
+        changedChunkIds.addAll(table.listNonCurrentChunkIds());
+        maxChangedCount += changedChunkIds.size();
+        sendChanges();
+        scheduleSend(STEP_DELAY);
+    }
+
+    private void scheduleSend(Duration delay) {
         if (changedChunkIds.size() > maxChangedCount
                 || fenceResults.size() + queuedMessages.size() > MAX_QUEUED_COUNT) {
             close("its report queue overflowed");
         } else if (!isSendScheduled) {
             isSendScheduled = true;
-            service.loop.schedule(BATCH_DELAY.toNanos(), () -> {
+            service.loop.schedule(delay.toNanos(), () -> {
                 isSendScheduled = false;
                 sendQueued();
             });
@@ -152,9 +162,14 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     }
 
     private void sendQueued() {
-        while (!isClosed && connection.isWritable()) {
+        while (hasReceived && !isClosed && connection.isWritable()) {
             if (!changedChunkIds.isEmpty()) {
                 sendChanges();
+                if (!changedChunkIds.isEmpty()) {
+                    // Packets are served between the steps of a long report.
+                    scheduleSend(STEP_DELAY);
+                    return;
+                }
             } else if (!queuedMessages.isEmpty()) {
                 sendMessage(queuedMessages.remove());
             } else if (!fenceResults.isEmpty()) {
