@@ -50,6 +50,11 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
                     writeStream.appendPackets(payload);
                 }
             }
+            case PROBE -> {
+                if (stream instanceof ReplicaWriteStream writeStream) {
+                    writeStream.answerProbe();
+                }
+            }
             case CLOSE -> {
                 if (stream != null) {
                     stream.close();

@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -127,6 +128,22 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                     .setEpoch(create.getVersion())
                     .build());
         }
+    }
+
+    void answerProbe() {
+        MemberStatus.Builder status = MemberStatus.newBuilder()
+                .setMemberIndex(create.getMemberIndex())
+                .setDurable(localProgress);
+        if (downstream != null) {
+            status.setDownstreamSilenceNanos(downstream.getSilenceNanos());
+            downstream.sendProbe();
+        }
+        onMemberStatus(status.build());
+    }
+
+    @Override
+    public void onMemberStatus(MemberStatus status) {
+        session.sendResponse(streamId, PipelineResponse.newBuilder().setMemberStatus(status));
     }
 
     @Override

@@ -35,6 +35,9 @@ final class ChunkCreator {
     private static final int MAX_ATTEMPT_COUNT = 8;
     private static final int MAX_ABANDONED_COUNT = 3;
 
+    /** The timeout doubles this often while no flush waits. In a large cluster a creation opens three connections. */
+    private static final int BACKGROUND_BACKOFF_COUNT = 2;
+
     interface Listener {
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
         void onChunkLogged(WriterChunk chunk);
@@ -123,23 +126,26 @@ final class ChunkCreator {
     }
 
     /**
-     * Fails the first attempt that waits for a silent or a suspected server now, rather than at its own timeout. After
+     * Fails the first attempt that waits for a suspected server now, rather than at its own timeout. If {@code
+     * isUrgent}, a flush waits for the chunk, so a silent server and a shorter timeout end an attempt too. After
      * repeated failures every server may be slow, as after a restart of all, so attempts get their full time.
      */
-    void abandonLateAttempt(SwitchPolicy switchPolicy) {
-        if (timeoutCount + abandonedCount >= MAX_ABANDONED_COUNT) {
-            return;
-        }
+    void abandonLateAttempt(boolean isUrgent, long silenceTimeoutNanos) {
         for (Attempt attempt : attempts) {
-            if (!attempt.isCreated) {
-                List<ServerEndpoint> members = attempt.chunk.getMembers();
-                List<ServerEndpoint> silentMembers = switchPolicy.findSilentMembers(members);
-                group.getSuspects().recordDelay(silentMembers);
-                if (!silentMembers.isEmpty() || group.getSuspects().getScore(members) > attempt.initialScore) {
-                    abandonedCount++;
-                    failAttempt(attempt, attempt.createTimeoutError());
-                    return;
-                }
+            if (attempt.isCreated) {
+                continue;
+            }
+            long waitNanos = loop.getNanoTime() - attempt.startNanos;
+            if (isUrgent && waitNanos >= group.getCreateTimeout().getTimeoutNanos(timeoutCount)) {
+                attempt.handleTimeout();
+                return;
+            }
+            if (timeoutCount + abandonedCount < MAX_ABANDONED_COUNT
+                    && (group.getSuspects().getScore(attempt.chunk.getMembers()) > attempt.initialScore
+                            || (isUrgent && attempt.detectSilence(waitNanos, silenceTimeoutNanos)))) {
+                abandonedCount++;
+                failAttempt(attempt, attempt.createTimeoutError());
+                return;
             }
         }
     }
@@ -250,7 +256,10 @@ final class ChunkCreator {
         Attempt(CreateReplica replica) {
             chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, this);
             initialScore = group.getSuspects().getScore(replica.getMembersList());
-            deadline = new Deadline(loop, group.getCreateTimeout().getTimeoutNanos(timeoutCount), this::handleTimeout);
+            deadline = new Deadline(
+                    loop,
+                    group.getCreateTimeout().getTimeoutNanos(timeoutCount + BACKGROUND_BACKOFF_COUNT),
+                    this::handleTimeout);
         }
 
         @Override
@@ -272,11 +281,26 @@ final class ChunkCreator {
         }
 
         @Override
+        public void onSilenceReported(WriterChunk silentChunk) {
+            // The writer's next tick evaluates the probe.
+        }
+
+        @Override
         public void onBroken(WriterChunk brokenChunk, Failure failure) {
             group.recordFailure(failure);
             if (!isLogging) {
                 failAttempt(this, LeaseFsException.fromFailure(failure));
             }
+        }
+
+        /** Probes the pipeline, and returns whether a member is silent, which then is a suspect. */
+        boolean detectSilence(long waitNanos, long minTimeoutNanos) {
+            long timeoutNanos =
+                    Math.max(minTimeoutNanos, group.getCreateTimeout().getMeanNanos());
+            chunk.getProbe().sendProbeIfDue(waitNanos, timeoutNanos);
+            List<ServerEndpoint> silentMember = chunk.getProbe().findSilentMember(timeoutNanos);
+            group.getSuspects().recordDelay(silentMember);
+            return !silentMember.isEmpty();
         }
 
         LeaseFsException createTimeoutError() {

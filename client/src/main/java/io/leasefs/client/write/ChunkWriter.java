@@ -81,8 +81,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, this::advance, this::onAttemptFailed);
         this.reservePolicy = new ReservePolicy(chunkSizeBytes);
-        this.switchPolicy = new SwitchPolicy(
-                group.getAcknowledgementTimeout(), group.getLoop().getPipelinePool(), loop.getNanoTime());
+        this.switchPolicy = new SwitchPolicy(group.getAcknowledgementTimeout(), loop.getNanoTime());
         this.pipelineWait = new CappedStopwatch(loop, TICK_NANOS);
         this.streamWait = new CappedStopwatch(loop, TICK_NANOS);
         this.bufferState = new WriteBuffer.State(grant.getLength(), false, false);
@@ -170,6 +169,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     @Override
     public void onCreatorIdle() {
+        WriterChunk activeChunk = chunks.getActiveChunk();
+        if (isActiveChunkLate && activeChunk != null) {
+            switchIfLate(activeChunk);
+        }
         advance();
     }
 
@@ -188,10 +191,18 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         reservePolicy.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
         group.getSuspects().recordResponse(chunk.getMembers());
         creator.resetBackoff();
-        pipelineWait.restart();
+        restartPipelineWait();
         streamWait.restart();
         isActiveChunkLate = false;
         advance();
+    }
+
+    @Override
+    public void onSilenceReported(WriterChunk chunk) {
+        if (chunk.equals(chunks.getActiveChunk()) && window.hasPacketsInFlight()) {
+            switchIfLate(chunk);
+            advance();
+        }
     }
 
     @Override
@@ -244,7 +255,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
                 chunks.activateChunk(chunk, window.getAcknowledgedOffset());
             }
             if (!window.hasPacketsInFlight()) {
-                pipelineWait.restart();
+                restartPipelineWait();
             }
             window.sendPackets(chunk);
             if (window.hasPacketsInFlight()) {
@@ -253,6 +264,11 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             // All of the chunk's packets are acknowledged, and the next one does not fit.
             leaveActiveChunk();
         }
+    }
+
+    private void restartPipelineWait() {
+        pipelineWait.restart();
+        chunks.resetProbes();
     }
 
     private void leaveActiveChunk() {
@@ -342,20 +358,26 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             if (activeChunk != null && window.hasPacketsInFlight()) {
                 switchIfLate(activeChunk);
             }
-            creator.abandonLateAttempt(switchPolicy);
+            creator.abandonLateAttempt(
+                    isActiveChunkLate || (activeChunk == null && !window.isEmpty()),
+                    switchPolicy.getSilenceTimeoutNanos());
             advance();
         }
     }
 
     private void switchIfLate(WriterChunk activeChunk) {
         long waitNanos = pipelineWait.getElapsedNanos();
-        List<ServerEndpoint> lateMembers = switchPolicy.findSilentMembers(activeChunk.getMembers());
+        if (!switchPolicy.needsProbe(waitNanos) && !switchPolicy.isStalled(waitNanos)) {
+            return;
+        }
+        long silenceTimeoutNanos = switchPolicy.getSilenceTimeoutNanos();
+        chunks.probePipelines(activeChunk, waitNanos, silenceTimeoutNanos);
+        List<ServerEndpoint> lateMembers = activeChunk.getProbe().findSilentMember(silenceTimeoutNanos);
         boolean isSilent = !lateMembers.isEmpty();
-        if (!isSilent && switchPolicy.isLate(waitNanos)) {
-            lateMembers = activeChunk.findLateMembers(window);
-        } else if (!isSilent && switchPolicy.isLate(2 * waitNanos)) {
-            // The probe starts at half of the timeout, so that its answers are there when the timeout passes.
-            activeChunk.startProbe();
+        if (isSilent) {
+            chunks.suspectUnansweredReserves(waitNanos - silenceTimeoutNanos / 2);
+        } else if (switchPolicy.isLate(waitNanos)) {
+            lateMembers = activeChunk.getProbe().findLateMembers(window);
         }
         if (!lateMembers.isEmpty() && (!isActiveChunkLate || group.getSuspects().getScore(lateMembers) == 0)) {
             reserveCountWhenLate = isActiveChunkLate ? reserveCountWhenLate : chunks.countReservesAfter(-1);

@@ -1,48 +1,81 @@
 package io.leasefs.client.write;
 
-import io.leasefs.protocol.pipeline.PipelinePool;
-import io.leasefs.protocol.pipeline.QueryStream;
-import io.leasefs.protocol.wire.CreateReplica;
-import io.leasefs.protocol.wire.Failure;
-import io.leasefs.protocol.wire.Progress;
-import io.leasefs.protocol.wire.QueryReplica;
-import io.leasefs.protocol.wire.ReplicaView;
+import io.leasefs.protocol.pipeline.WriteStream;
+import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the members of a pipeline that is getting late what they hold, to find out which one is slow. Without this all
- * three are suspects, and in a small cluster every other pipeline contains one of them.
+ * Finds out which member of a waiting pipeline is silent or slow. Without this all three are suspects, and in a small
+ * cluster every other pipeline contains one of them.
+ *
+ * <p>Probing must not add to an overload. A probe therefore travels over the pipeline's own connections, and the wait
+ * at least doubles from one probe to the next.
  */
 final class PipelineProbe {
+    private final WriteStream stream;
     private final List<ServerEndpoint> members;
-    private final List<QueryStream> streams = new ArrayList<>();
-    private final @Nullable Progress[] durableProgress;
+    private final @Nullable MemberStatus[] statuses;
 
-    PipelineProbe(PipelinePool pool, CreateReplica replica) {
-        this.members = replica.getMembersList();
-        this.durableProgress = new Progress[members.size()];
-        QueryReplica query = QueryReplica.newBuilder()
-                .setFileId(replica.getFileId())
-                .setChunkIndex(replica.getChunkIndex())
-                .setPipelineId(replica.getPipelineId())
-                .build();
-        for (int index = 0; index < members.size(); index++) {
-            int memberIndex = index;
-            streams.add(pool.openQueryStream(members.get(index), query, new QueryStream.Listener() {
-                @Override
-                public void onView(ReplicaView view) {
-                    durableProgress[memberIndex] = view.getDurable();
-                }
+    /** The latest answer. Answers arrive in pipeline order, so the next member has not answered since. */
+    private @Nullable MemberStatus lastStatus;
 
-                @Override
-                public void onFailure(Failure failure) {
-                    // A member without an answer is a suspect.
-                }
-            }));
+    private long firstProbeWaitNanos;
+    private long nextProbeWaitNanos;
+
+    PipelineProbe(WriteStream stream, List<ServerEndpoint> members) {
+        this.stream = stream;
+        this.members = members;
+        this.statuses = new MemberStatus[members.size()];
+    }
+
+    /** Discards the answers, because a new wait begins. */
+    void reset() {
+        Arrays.fill(statuses, null);
+        lastStatus = null;
+        nextProbeWaitNanos = 0;
+    }
+
+    /** A member measures its successor's silence from one probe to the next, so they are over a timeout apart. */
+    void sendProbeIfDue(long waitNanos, long silenceTimeoutNanos) {
+        if (waitNanos >= nextProbeWaitNanos) {
+            firstProbeWaitNanos = isSent() ? firstProbeWaitNanos : waitNanos;
+            nextProbeWaitNanos = waitNanos + Math.max(waitNanos, silenceTimeoutNanos * 9 / 8);
+            stream.sendProbe();
         }
+    }
+
+    void recordStatus(MemberStatus status) {
+        if (Integer.compareUnsigned(status.getMemberIndex(), statuses.length) < 0) {
+            statuses[status.getMemberIndex()] = status;
+            lastStatus = status;
+        }
+    }
+
+    boolean isSent() {
+        return nextProbeWaitNanos != 0;
+    }
+
+    /** Returns the first member without any answer, if the first probe was sent by {@code maxSendWaitNanos}. */
+    List<ServerEndpoint> findUnansweredMember(long maxSendWaitNanos) {
+        int index = Arrays.asList(statuses).indexOf(null);
+        return isSent() && firstProbeWaitNanos <= maxSendWaitNanos && index >= 0
+                ? List.of(members.get(index))
+                : List.of();
+    }
+
+    /** Returns the first member that has sent its predecessor nothing for {@code timeoutNanos}, if there is one. */
+    List<ServerEndpoint> findSilentMember(long timeoutNanos) {
+        if (stream.getSilenceNanos() >= timeoutNanos) {
+            return members.subList(0, 1);
+        }
+        if (lastStatus == null || lastStatus.getDownstreamSilenceNanos() < timeoutNanos) {
+            return List.of();
+        }
+        return members.stream().skip(lastStatus.getMemberIndex() + 1L).limit(1).toList();
     }
 
     /**
@@ -53,20 +86,16 @@ final class PipelineProbe {
     List<ServerEndpoint> findLateMembers(SendWindow window) {
         var lateMembers = new ArrayList<ServerEndpoint>();
         for (int index = 0; index < members.size(); index++) {
-            Progress progress = durableProgress[index];
-            if (progress == null
-                    || (progress.getEndOffset() <= window.getAcknowledgedOffset()
-                            && progress.getFlushPoint() <= window.getFlushedLength())) {
+            MemberStatus status = statuses[index];
+            if (status == null
+                    || (status.getDurable().getEndOffset() <= window.getAcknowledgedOffset()
+                            && status.getDurable().getFlushPoint() <= window.getFlushedLength())) {
                 lateMembers.add(members.get(index));
             }
-            if (progress == null) {
+            if (status == null) {
                 break;
             }
         }
         return lateMembers.size() == members.size() ? List.of() : lateMembers;
-    }
-
-    void close() {
-        streams.forEach(QueryStream::close);
     }
 }

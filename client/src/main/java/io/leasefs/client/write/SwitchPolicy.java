@@ -1,34 +1,30 @@
 package io.leasefs.client.write;
 
 import io.leasefs.client.runtime.AdaptiveTimeout;
-import io.leasefs.protocol.pipeline.PipelinePool;
-import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Decides when a writer leaves a pipeline that is not broken. Each switch costs a chunk for good, and adds load.
  *
- * <p>A server that sends nothing at all, not even the answer to a ping, is paused or cut off; an overloaded one keeps
+ * <p>A server that sends nothing at all, not even the answer to a probe, is paused or cut off; an overloaded one keeps
  * sending. Silence therefore has a short timeout. Mere lateness has one that follows the latency of all writers on the
  * loop. Both double after a switch until acknowledgements are prompt again, and all switches draw from a token bucket.
  */
 final class SwitchPolicy {
     private static final int SWITCH_BURST_COUNT = 3;
     private static final long SWITCH_REFILL_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long MIN_SILENCE_NANOS = Duration.ofMillis(120).toNanos();
+    private static final long MIN_PROBE_WAIT_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long MIN_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final AdaptiveTimeout timeout;
-    private final PipelinePool pool;
     private int backoffCount;
 
     /** The time at which the token bucket is full again. */
     private long bucketFullNanos;
 
-    SwitchPolicy(AdaptiveTimeout timeout, PipelinePool pool, long nowNanos) {
+    SwitchPolicy(AdaptiveTimeout timeout, long nowNanos) {
         this.timeout = timeout;
-        this.pool = pool;
         this.bucketFullNanos = nowNanos;
     }
 
@@ -39,13 +35,13 @@ final class SwitchPolicy {
         timeout.recordLatency(waitNanos);
     }
 
-    /** Pings {@code members}, and returns the silent ones. If all are silent, the client is the likelier cause. */
-    List<ServerEndpoint> findSilentMembers(List<ServerEndpoint> members) {
-        long timeoutNanos = Math.max(MIN_SILENCE_NANOS, timeout.getMeanNanos()) << Math.min(backoffCount, 5);
-        List<ServerEndpoint> silentMembers = members.stream()
-                .filter(member -> pool.measureSilenceNanos(member) >= timeoutNanos)
-                .toList();
-        return silentMembers.size() == members.size() ? List.of() : silentMembers;
+    /** Returns whether a wait is unusual enough to probe the pipeline. */
+    boolean needsProbe(long waitNanos) {
+        return waitNanos >= Math.max(MIN_PROBE_WAIT_NANOS, timeout.getMeanNanos() * 3 / 2);
+    }
+
+    long getSilenceTimeoutNanos() {
+        return Math.max(MIN_SILENCE_NANOS, timeout.getMeanNanos()) << Math.min(backoffCount, 5);
     }
 
     boolean isLate(long waitNanos) {

@@ -5,11 +5,11 @@ import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt to create a chunk and, once that is logged, the open chunk. Confined to the writer's loop. */
 final class WriterChunk implements WriteStream.Listener {
@@ -18,14 +18,16 @@ final class WriterChunk implements WriteStream.Listener {
 
         void onAcknowledged(WriterChunk chunk, Progress progress);
 
+        /** A member reports that its successor has not answered an earlier probe. */
+        void onSilenceReported(WriterChunk chunk);
+
         void onBroken(WriterChunk chunk, Failure failure);
     }
 
-    private final PipelinePool pool;
     private final CreateReplica replica;
     private final WriteStream stream;
+    private final PipelineProbe probe;
     private Listener listener;
-    private @Nullable PipelineProbe probe;
     private boolean isRetired;
     private boolean isWritten;
     private long startOffset;
@@ -34,10 +36,10 @@ final class WriterChunk implements WriteStream.Listener {
     private long sentFlushPoint;
 
     WriterChunk(PipelinePool pool, CreateReplica replica, Listener listener) {
-        this.pool = pool;
         this.replica = replica;
         this.listener = listener;
         this.stream = pool.openWriteStream(replica, this);
+        this.probe = new PipelineProbe(stream, replica.getMembersList());
     }
 
     void setListener(Listener listener) {
@@ -86,18 +88,10 @@ final class WriterChunk implements WriteStream.Listener {
     void retire() {
         isRetired = true;
         stream.close();
-        stopProbe();
     }
 
-    /** Starts to find out which member is slow. No effect if that has begun since the last acknowledgement. */
-    void startProbe() {
-        if (probe == null) {
-            probe = new PipelineProbe(pool, replica);
-        }
-    }
-
-    List<ServerEndpoint> findLateMembers(SendWindow window) {
-        return probe == null ? List.of() : probe.findLateMembers(window);
+    PipelineProbe getProbe() {
+        return probe;
     }
 
     boolean isRetired() {
@@ -118,7 +112,6 @@ final class WriterChunk implements WriteStream.Listener {
 
     void recordAcknowledgement(long offset) {
         acknowledgedOffset = offset;
-        stopProbe();
     }
 
     ChunkSeal createSeal() {
@@ -140,15 +133,16 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     @Override
+    public void onMemberStatus(MemberStatus status) {
+        probe.recordStatus(status);
+        if (status.getDownstreamSilenceNanos() > 0) {
+            listener.onSilenceReported(this);
+        }
+    }
+
+    @Override
     public void onFailure(Failure failure) {
         retire();
         listener.onBroken(this, failure);
-    }
-
-    private void stopProbe() {
-        if (probe != null) {
-            probe.close();
-            probe = null;
-        }
     }
 }

@@ -14,14 +14,16 @@ import java.util.function.LongFunction;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
-    private static final int SUSPECT_PENALTY = 16;
-    private static final int DOMAIN_IN_PIPELINE_PENALTY = 8;
-    private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 4;
-    private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 2;
-    private static final int DOMAIN_IN_ALL_PIPELINES_PENALTY = 1;
+    private static final int SUSPECT_PENALTY = 32;
+    private static final int DOMAIN_IN_PIPELINE_PENALTY = 16;
+    private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 8;
+    private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 4;
+    private static final int DOMAIN_IN_ALL_PIPELINES_PENALTY = 2;
+    private static final int DOMAIN_IN_LAST_PIPELINE_PENALTY = 1;
 
     private final LongSet suspectIds;
     private final LongList lastPipelineIds = new LongArrayList();
+    private final List<String> lastPipelineDomains = new ArrayList<>();
     private final LongList commonIds = new LongArrayList();
     private final List<String> commonDomains = new ArrayList<>();
 
@@ -31,19 +33,19 @@ final class PipelineConstraints {
         boolean isFirst = true;
         for (Pipeline pipeline : request.getOpenPipelinesList()) {
             lastPipelineIds.clear();
-            List<String> domains = new ArrayList<>();
+            lastPipelineDomains.clear();
             int memberCount = Math.min(pipeline.getMembersCount(), Protocols.REPLICA_COUNT);
             for (ServerEndpoint member : pipeline.getMembersList().subList(0, memberCount)) {
                 lastPipelineIds.add(member.getStorageId());
-                domains.add(domainLookup.apply(member.getStorageId()));
+                lastPipelineDomains.add(domainLookup.apply(member.getStorageId()));
             }
             if (isFirst) {
                 commonIds.addAll(lastPipelineIds);
-                commonDomains.addAll(domains);
+                commonDomains.addAll(lastPipelineDomains);
                 isFirst = false;
             } else {
                 commonIds.retainAll(lastPipelineIds);
-                commonDomains.retainAll(domains);
+                commonDomains.retainAll(lastPipelineDomains);
             }
         }
     }
@@ -64,6 +66,7 @@ final class PipelineConstraints {
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)
                 + (commonIds.contains(storageId) ? SERVER_IN_ALL_PIPELINES_PENALTY : 0)
                 + (lastPipelineIds.contains(storageId) ? SERVER_IN_LAST_PIPELINE_PENALTY : 0)
-                + (commonDomains.contains(candidate.getFailureDomain()) ? DOMAIN_IN_ALL_PIPELINES_PENALTY : 0);
+                + (commonDomains.contains(candidate.getFailureDomain()) ? DOMAIN_IN_ALL_PIPELINES_PENALTY : 0)
+                + (lastPipelineDomains.contains(candidate.getFailureDomain()) ? DOMAIN_IN_LAST_PIPELINE_PENALTY : 0);
     }
 }

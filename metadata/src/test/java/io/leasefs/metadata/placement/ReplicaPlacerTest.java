@@ -53,6 +53,23 @@ class ReplicaPlacerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60, 2500})
+    void consecutivePipelinesShareNoDomain(int serverCount) {
+        List<Server> servers = createServers(serverCount, index -> "rack-" + index % 10);
+        List<Server> previous = placePipeline(servers, AllocatePipeline.newBuilder());
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            List<Server> next =
+                    placePipeline(servers, AllocatePipeline.newBuilder().addOpenPipelines(encodePipeline(previous)));
+            assertThat(next)
+                    .extracting(Server::getFailureDomain)
+                    .doesNotContainAnyElementsOf(
+                            previous.stream().map(Server::getFailureDomain).toList());
+            previous = next;
+        }
+    }
+
     @Test
     void leavesNoServerInAllPipelines() {
         List<Server> servers = createServers(5, index -> "rack-" + index);

@@ -10,7 +10,9 @@ import java.time.Duration;
  * therefore counts as one tick, and is never taken for the peer's silence.
  */
 public final class HeartbeatMonitor {
-    public static final Duration PIPELINE_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    /** Above the usual flush interval, so that only the connections of reserved chunks carry heartbeats. */
+    public static final Duration PIPELINE_HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+
     public static final Duration PIPELINE_SILENCE_TIMEOUT = Duration.ofSeconds(4);
 
     private static final int TICKS_PER_HEARTBEAT = 2;

@@ -11,7 +11,6 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
-import io.leasefs.protocol.wire.QueryReplica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.LinkedHashMap;
@@ -20,12 +19,12 @@ import java.util.Map;
 
 /** Multiplexes streams over one connection, which it closes when the peer is silent or no stream uses it. */
 final class PipelineConnection implements ConnectionListener<PipelineResponse> {
-    private static final int MAX_UNUSED_HEARTBEAT_COUNT = 15;
-    private static final long MIN_PING_INTERVAL_NANOS = 20_000_000;
+    private static final int MAX_UNUSED_HEARTBEAT_COUNT = 7;
     private static final PipelineRequest HEARTBEAT = PipelineRequest.newBuilder()
             .setHeartbeat(Empty.getDefaultInstance())
             .build();
 
+    private final EventLoop loop;
     private final String address;
     private final Runnable closeHandler;
     private final Map<Long, PipelineStream> streams = new LinkedHashMap<>();
@@ -33,12 +32,12 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private final HeartbeatMonitor monitor;
     private long lastStreamId;
     private int unusedHeartbeatCount;
-    private long pingNanos;
-    private boolean isPingUnanswered;
+    private long probeNanos;
+    private boolean isProbeUnanswered;
 
     PipelineConnection(EventLoop loop, Network network, String address, Runnable closeHandler) {
         this.address = address;
-        this.pingNanos = loop.getNanoTime() - MIN_PING_INTERVAL_NANOS;
+        this.loop = loop;
         this.closeHandler = closeHandler;
         this.connection = network.connect(Protocols.PIPELINE, address, loop, this);
         this.monitor = HeartbeatMonitor.startForPipeline(loop, this::sendHeartbeat, this::handleSilence);
@@ -59,20 +58,25 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         connection.send(request, payload);
     }
 
-    /** The ping is a query for no replica. Any message from the peer counts as its answer. */
-    long measureSilenceNanos(long nowNanos) {
-        if (!isPingUnanswered && nowNanos - pingNanos >= MIN_PING_INTERVAL_NANOS) {
-            isPingUnanswered = true;
-            pingNanos = nowNanos;
-            unusedHeartbeatCount = 0;
+    void sendProbe(PipelineStream stream) {
+        if (!isProbeUnanswered) {
+            isProbeUnanswered = true;
+            probeNanos = loop.getNanoTime();
+        }
+        // Probes have no window, so they must not lengthen a full send queue.
+        if (connection.isWritable()) {
             send(
                     PipelineRequest.newBuilder()
-                            .setStreamId(allocateStreamId())
-                            .setQuery(QueryReplica.getDefaultInstance())
+                            .setStreamId(stream.streamId)
+                            .setProbe(Empty.getDefaultInstance())
                             .build(),
                     Unpooled.EMPTY_BUFFER);
         }
-        return isPingUnanswered ? nowNanos - pingNanos : 0;
+    }
+
+    /** Any message from the peer counts as the answer to a probe, because the real one may be queued behind data. */
+    long getSilenceNanos() {
+        return isProbeUnanswered ? loop.getNanoTime() - probeNanos : 0;
     }
 
     /** Returns whether the stream was open. */
@@ -109,7 +113,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     @Override
     public void onMessage(PipelineResponse response, ByteBuf payload) {
         monitor.recordReceive();
-        isPingUnanswered = false;
+        isProbeUnanswered = false;
         PipelineStream stream = streams.get(response.getStreamId());
         if (stream == null || response.hasHeartbeat()) {
             return;

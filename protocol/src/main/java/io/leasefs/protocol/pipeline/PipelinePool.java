@@ -40,14 +40,6 @@ public final class PipelinePool {
         return stream;
     }
 
-    /**
-     * Pings {@code peer} unless that was done just now, and returns for how long it has sent nothing since a ping.
-     * A caller that waits for the peer repeats this.
-     */
-    public long measureSilenceNanos(ServerEndpoint peer) {
-        return getConnection(peer.getAddress()).measureSilenceNanos(loop.getNanoTime());
-    }
-
     /** Closes every connection without a call to any listener. */
     public void close() {
         List.copyOf(connections.values()).forEach(PipelineConnection::close);

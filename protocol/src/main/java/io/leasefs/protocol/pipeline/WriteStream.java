@@ -2,6 +2,7 @@ package io.leasefs.protocol.pipeline;
 
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
@@ -15,6 +16,9 @@ public final class WriteStream extends PipelineStream {
 
         /** Reports cumulative progress that is durable on the peer and on every member after it. */
         void onAcknowledged(Progress progress);
+
+        /** Delivers one member's answer to {@link WriteStream#sendProbe}. */
+        default void onMemberStatus(MemberStatus status) {}
 
         /** Ends the stream. If the connection failed or fell silent, {@code failure} names the peer as suspect. */
         void onFailure(Failure failure);
@@ -40,11 +44,22 @@ public final class WriteStream extends PipelineStream {
         connection.send(appendRequest, packets);
     }
 
+    /** Asks the peer and every member after it for their status. */
+    public void sendProbe() {
+        connection.sendProbe(this);
+    }
+
+    /** Returns for how long the peer has sent nothing at all since a probe of any stream on the connection. */
+    public long getSilenceNanos() {
+        return connection.getSilenceNanos();
+    }
+
     @Override
     void handleResponse(PipelineResponse response) {
         switch (response.getBodyCase()) {
             case CREATED -> listener.onCreated();
             case ACKNOWLEDGED -> listener.onAcknowledged(response.getAcknowledged());
+            case MEMBER_STATUS -> listener.onMemberStatus(response.getMemberStatus());
             default -> connection.rejectResponse(response);
         }
     }

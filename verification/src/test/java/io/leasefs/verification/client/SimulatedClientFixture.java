@@ -8,6 +8,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.SimulatedClient;
 import io.leasefs.verification.simulation.SimulatedCluster;
@@ -23,9 +24,19 @@ abstract class SimulatedClientFixture {
     static final String PATH = "/feed";
     static final int CHUNK_BYTES = 64 << 10;
 
-    final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
-    final SimulatedClient writerClient = cluster.createClient();
-    final SimulatedClient readerClient = cluster.createClient();
+    final SimulatedCluster cluster;
+    final SimulatedClient writerClient;
+    final SimulatedClient readerClient;
+
+    SimulatedClientFixture() {
+        this(ClusterOptions.DEFAULT);
+    }
+
+    SimulatedClientFixture(ClusterOptions options) {
+        cluster = SimulatedCluster.startCluster(1, options);
+        writerClient = cluster.createClient();
+        readerClient = cluster.createClient();
+    }
 
     /** Returns the bytes {@code [offset, offset + length)} of one fixed, incompressible file. */
     static byte[] generateBytes(long offset, int length) {

@@ -1,0 +1,127 @@
+package io.leasefs.verification.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.verification.simulation.ClusterOptions;
+import io.leasefs.verification.simulation.Envelope;
+import io.leasefs.verification.simulation.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One feed in a cluster so large that its pipelines share neither servers nor connections. */
+class LargeClusterWriterTest extends SimulatedClientFixture {
+    private static final Duration ONE_SWITCH_TIMEOUT = Duration.ofMillis(200);
+
+    private final List<Envelope> pipelineMessages = new ArrayList<>();
+    private AsyncWriter writer;
+
+    LargeClusterWriterTest() {
+        super(ClusterOptions.DEFAULT.withServerCounts(3, 60).withLayout(1, 10));
+    }
+
+    @BeforeEach
+    void startFeed() throws IOException {
+        writer = startRecording(writerClient, PATH);
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.protocol().equals(Protocols.PIPELINE)) {
+                pipelineMessages.add(envelope);
+            }
+        });
+    }
+
+    @Test
+    void slowNetworkOpensNoConnectionAndProbingEnds() throws IOException {
+        cluster.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(25));
+
+        for (int flushIndex = 0; flushIndex < 100; flushIndex++) {
+            flushNext(writer, 100);
+        }
+
+        assertThat(pipelineMessages.stream().map(Envelope::connectionId).distinct())
+                .hasSizeLessThanOrEqualTo(3 * Protocols.REPLICA_COUNT);
+        assertThat(pipelineMessages.subList(pipelineMessages.size() * 2 / 3, pipelineMessages.size()))
+                .noneMatch(Envelope.matchMessage(
+                        PipelineRequest.class, request -> !request.hasAppend() && !request.hasHeartbeat()));
+        assertThat(readerClient.getStatus(PATH).chunkCount()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void skipsReserveThatIsSilentToo(int memberIndex) throws IOException {
+        getMembers(0).get(memberIndex).pauseProcess();
+        getMembers(1).get(2 - memberIndex).pauseProcess();
+
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+    }
+
+    @Test
+    void createsChunkAtOnceIfEveryReserveIsSilent() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            cluster.isolateNode(getMembers(index).get(index));
+        }
+
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+    }
+
+    @Test
+    void leavesPipelineWhoseMembersCannotReachEachOther() throws IOException {
+        List<SimulatedChunkServer> members = getMembers(0);
+        cluster.getNetwork()
+                .partitionHosts(
+                        List.of(members.get(1).getHost()),
+                        List.of(members.get(2).getHost()));
+
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+    }
+
+    @Test
+    void clientThatIsCutOffBrieflyKeepsItsChunk() throws IOException {
+        cluster.isolateNode(writerClient);
+        writeNext(writer, 1000);
+        CompletableFuture<Long> flush = writer.flush();
+        cluster.runFor(Duration.ofMillis(700));
+
+        assertThat(pipelineMessages)
+                .filteredOn(envelope -> envelope.payloadLength() > 0)
+                .hasSize(1);
+        cluster.removePartitions();
+        assertThat(cluster.waitForResult(flush)).isEqualTo(2000);
+    }
+
+    @Test
+    void slowCreationOfReserveIsNotRepeated() throws IOException {
+        List<SimulatedChunkServer> activeMembers = getMembers(0);
+        cluster.getChunkServers().stream()
+                .filter(server -> !activeMembers.contains(server))
+                .forEach(server -> server.getDisks().forEach(disk -> disk.stallFor(Duration.ofSeconds(1))));
+
+        getMembers(1).get(0).crashProcess();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(pipelineMessages)
+                .filteredOn(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasCreate))
+                .hasSize(Protocols.REPLICA_COUNT);
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+    }
+
+    private List<SimulatedChunkServer> getMembers(int openChunkIndex) {
+        return cluster.getMembers(cluster.getFile(PATH).lease().openChunks().get(openChunkIndex));
+    }
+
+    private void assertFlushCompletesWithin(Duration timeout) throws IOException {
+        Duration startTime = getSimulatedTime();
+        flushNext(writer, 1000);
+        assertThat(getSimulatedTime().minus(startTime)).isLessThan(timeout);
+        assertContent(PATH, 2000);
+    }
+}
