@@ -16,8 +16,10 @@ import io.leasefs.cli.file.MoveCommand;
 import io.leasefs.cli.file.PutCommand;
 import io.leasefs.cli.file.RecoverLeaseCommand;
 import io.leasefs.cli.file.RemoveCommand;
+import io.leasefs.cli.file.RetentionCommand;
 import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
+import io.leasefs.cli.file.TrashCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.GatewayCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
@@ -54,6 +56,8 @@ public final class Main {
             MakeDirectoryCommand.class,
             MoveCommand.class,
             RemoveCommand.class,
+            TrashCommand.class,
+            RetentionCommand.class,
             DiskUsageCommand.class,
             DiskFreeCommand.class,
             StatCommand.class,

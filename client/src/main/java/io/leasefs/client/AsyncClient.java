@@ -27,25 +27,36 @@ import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.EmptyTrash;
+import io.leasefs.protocol.wire.EmptyTrashResult;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.ListTrash;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveryTicket;
 import io.leasefs.protocol.wire.Rename;
+import io.leasefs.protocol.wire.RestoreEntry;
+import io.leasefs.protocol.wire.RetentionPolicy;
+import io.leasefs.protocol.wire.RetentionStatus;
+import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.TokenRecord;
+import io.leasefs.protocol.wire.TrashEntryStatus;
+import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The non-blocking client, which takes all time, randomness and I/O from the given loops and network. Any thread may
@@ -205,10 +216,78 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<Void> deletePath(String path, boolean recursive) {
+        return applyDelete(path, recursive, false);
+    }
+
+    public CompletableFuture<Void> deletePathPermanently(String path, boolean recursive) {
+        return applyDelete(path, recursive, true);
+    }
+
+    public CompletableFuture<TrashPage> listTrashPage(String path, @Nullable TrashEntryStatus startAfterEntry) {
+        TrashEntryStatus position = Objects.requireNonNullElse(startAfterEntry, TrashEntryStatus.getDefaultInstance());
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder()
+                                .setListTrash(ListTrash.newBuilder()
+                                        .setPath(validPath)
+                                        .setStartAfterPath(position.getPath())
+                                        .setStartAfterEntryId(position.getEntryId())))
+                        .thenApply(MetadataResponse::getTrashPage));
+    }
+
+    public CompletableFuture<Void> restorePath(String path, long entryId, String targetPath) {
+        return callWithPath(
+                path,
+                validPath -> callWithPath(
+                        targetPath,
+                        validTarget -> applyEdit(EditRequest.newBuilder()
+                                .setRestore(RestoreEntry.newBuilder()
+                                        .setPath(validPath)
+                                        .setEntryId(entryId)
+                                        .setTargetPath(validTarget)))));
+    }
+
+    public CompletableFuture<Long> emptyTrash(String path) {
+        return callWithPath(
+                path,
+                validPath ->
+                        purgeEntries(EmptyTrash.newBuilder().setPath(validPath).build(), 0));
+    }
+
+    public CompletableFuture<Void> setRetention(String path, RetentionPolicy policy) {
         return callWithPath(
                 path,
                 validPath -> applyEdit(EditRequest.newBuilder()
-                        .setDelete(Delete.newBuilder().setPath(validPath).setRecursive(recursive))));
+                        .setSetRetention(
+                                SetRetention.newBuilder().setPath(validPath).setPolicy(policy))));
+    }
+
+    public CompletableFuture<RetentionStatus> getRetention(String path) {
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder().setRetentionPath(validPath))
+                        .thenApply(MetadataResponse::getRetention));
+    }
+
+    private CompletableFuture<Long> purgeEntries(EmptyTrash request, long previousEntryCount) {
+        return metadata.applyEdit(EditRequest.newBuilder().setEmptyTrash(request))
+                .thenCompose(outcome -> {
+                    EmptyTrashResult result = outcome.result().getEmptyTrash();
+                    long entryCount = previousEntryCount + result.getPurgedEntryCount();
+                    return result.hasContinuation()
+                            ? purgeEntries(result.getContinuation(), entryCount)
+                            : CompletableFuture.completedFuture(entryCount);
+                });
+    }
+
+    private CompletableFuture<Void> applyDelete(String path, boolean recursive, boolean isPermanent) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(EditRequest.newBuilder()
+                        .setDelete(Delete.newBuilder()
+                                .setPath(validPath)
+                                .setRecursive(recursive)
+                                .setPermanent(isPermanent))));
     }
 
     public CompletableFuture<Boolean> startLeaseRecovery(String path) {

@@ -3,7 +3,7 @@ package io.leasefs.client;
 /**
  * How a file is created.
  *
- * @param overwrite atomically deletes an existing file at the path, open or not
+ * @param overwrite atomically moves an existing file at the path, open or not, to the trash
  * @param createParents creates missing ancestor directories
  * @param publishOnClose gives the file its name only when it is closed, so that it appears whole or not at all
  */

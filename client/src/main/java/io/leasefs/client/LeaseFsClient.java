@@ -8,11 +8,16 @@ import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.RetentionPolicy;
+import io.leasefs.protocol.wire.RetentionStatus;
 import io.leasefs.protocol.wire.TokenRecord;
+import io.leasefs.protocol.wire.TrashEntryStatus;
+import io.leasefs.protocol.wire.TrashPage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe, blocking client of one cluster. One instance serves any number of files.
@@ -108,9 +113,48 @@ public final class LeaseFsClient implements Closeable {
         waitForResult(client.renamePath(sourcePath, targetPath, overwrite));
     }
 
-    /** Deletes a file or directory, and revokes the leases of the files that it deletes. */
+    /** Moves a file or directory to the trash, and revokes the leases of its files. */
     public void deletePath(String path, boolean recursive) throws IOException {
         waitForResult(client.deletePath(path, recursive));
+    }
+
+    /** Deletes a file or directory without the trash, so that it cannot be restored. */
+    public void deletePathPermanently(String path, boolean recursive) throws IOException {
+        waitForResult(client.deletePathPermanently(path, recursive));
+    }
+
+    /**
+     * Returns one page of the trash entries whose original path is {@code path} or lies below it, by path and age.
+     *
+     * @param startAfterEntry the last entry of the previous page, or null for the first page
+     */
+    public TrashPage listTrashPage(String path, @Nullable TrashEntryStatus startAfterEntry) throws IOException {
+        return waitForResult(client.listTrashPage(path, startAfterEntry));
+    }
+
+    /** Restores the most recent deletion of {@code path}, which must be free. Creates missing parents. */
+    public void restorePath(String path) throws IOException {
+        restorePath(path, 0, path);
+    }
+
+    /** Restores the deletion of {@code path} with this entry id, or the most recent one for 0, to {@code targetPath}. */
+    public void restorePath(String path, long entryId, String targetPath) throws IOException {
+        waitForResult(client.restorePath(path, entryId, targetPath));
+    }
+
+    /** Purges the trash entries at or below {@code path} in steps, and returns their number. */
+    public long emptyTrash(String path) throws IOException {
+        return waitForResult(client.emptyTrash(path));
+    }
+
+    /** Sets one of the {@link RetentionPolicies} for the existing and future files below a directory. */
+    public void setRetention(String path, RetentionPolicy policy) throws IOException {
+        waitForResult(client.setRetention(path, policy));
+    }
+
+    /** Returns the policy that applies to a path: its own, or that of its nearest ancestor with one. */
+    public RetentionStatus getRetention(String path) throws IOException {
+        return waitForResult(client.getRetention(path));
     }
 
     /** Revokes the lease of a file, if it has one, and returns whether the file has already been closed. */

@@ -5,6 +5,7 @@ import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
@@ -152,10 +153,12 @@ public final class MetadataServer implements LogStateMachine {
                         .setReportedServerCount(getStorage().countReportedServers())
                         .setAppliedIndex(state.getAppliedIndex()));
         if (leader != null) {
-            status.setFileCount(state.getNamespace().getFileCount())
+            status.setFileCount(state.getNamespace().getFileCount()
+                            - state.getNamespace().getTrash().getFileCount())
                     .setOpenFileCount(state.getOpenFiles().getOpenFileCount())
                     .setSessionCount(state.getSessions().getSessionCount());
             getStorage().describeStorage(status);
+            leader.describeLifecycle(status);
         }
         return status.build();
     }

@@ -13,7 +13,11 @@ import java.time.Duration;
  * @param partitionHoldTimeout replaces {@code deadServerTimeout} while many servers are silent at once
  */
 public record MetadataSettings(
-        long chunkSizeBytes, Duration leaseTimeout, Duration deadServerTimeout, Duration partitionHoldTimeout) {
+        long chunkSizeBytes,
+        Duration leaseTimeout,
+        Duration deadServerTimeout,
+        Duration partitionHoldTimeout,
+        TrashSettings trash) {
     public static final long MIN_CHUNK_SIZE_BYTES = 64 << 10;
     public static final long MAX_CHUNK_SIZE_BYTES = 1 << 30;
 
@@ -28,6 +32,15 @@ public record MetadataSettings(
         checkTimeout("lease timeout", leaseTimeout);
         checkTimeout("dead server timeout", deadServerTimeout);
         checkTimeout("partition hold timeout", partitionHoldTimeout);
+    }
+
+    public MetadataSettings(
+            long chunkSizeBytes, Duration leaseTimeout, Duration deadServerTimeout, Duration partitionHoldTimeout) {
+        this(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, TrashSettings.DEFAULT);
+    }
+
+    public MetadataSettings withTrash(TrashSettings newTrash) {
+        return new MetadataSettings(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash);
     }
 
     private static void checkTimeout(String name, Duration timeout) {

@@ -18,7 +18,7 @@ record LeaseFsNamespaceClient(AsyncClient client) implements NamespaceClient {
 
     @Override
     public CompletableFuture<?> deletePath(String path) {
-        return client.deletePath(path, false);
+        return client.deletePathPermanently(path, false);
     }
 
     @Override

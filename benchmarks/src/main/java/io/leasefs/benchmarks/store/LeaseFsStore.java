@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.store;
 
+import io.leasefs.benchmarks.store.FeedStore.Client;
+import io.leasefs.benchmarks.store.FeedStore.PositionalReader;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
@@ -10,6 +12,7 @@ import io.leasefs.protocol.transport.SocketNetwork;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,7 +86,7 @@ public final class LeaseFsStore implements FeedStore {
 
     @Override
     public void deletePath(String path) throws IOException {
-        blockingClient.deletePath(path, true);
+        blockingClient.deletePathPermanently(path, true);
     }
 
     @Override

@@ -78,22 +78,38 @@ public record ClusterSettings(
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
         return withPolicy(new MetadataSettings(
-                sizeBytes, policy.leaseTimeout(), policy.deadServerTimeout(), policy.partitionHoldTimeout()));
+                sizeBytes,
+                policy.leaseTimeout(),
+                policy.deadServerTimeout(),
+                policy.partitionHoldTimeout(),
+                policy.trash()));
     }
 
     public ClusterSettings withLeaseTimeout(Duration timeout) {
         return withPolicy(new MetadataSettings(
-                policy.chunkSizeBytes(), timeout, policy.deadServerTimeout(), policy.partitionHoldTimeout()));
+                policy.chunkSizeBytes(),
+                timeout,
+                policy.deadServerTimeout(),
+                policy.partitionHoldTimeout(),
+                policy.trash()));
     }
 
     public ClusterSettings withDeadServerTimeout(Duration timeout) {
         return withPolicy(new MetadataSettings(
-                policy.chunkSizeBytes(), policy.leaseTimeout(), timeout, policy.partitionHoldTimeout()));
+                policy.chunkSizeBytes(),
+                policy.leaseTimeout(),
+                timeout,
+                policy.partitionHoldTimeout(),
+                policy.trash()));
     }
 
     public ClusterSettings withPartitionHoldTimeout(Duration timeout) {
         return withPolicy(new MetadataSettings(
-                policy.chunkSizeBytes(), policy.leaseTimeout(), policy.deadServerTimeout(), timeout));
+                policy.chunkSizeBytes(), policy.leaseTimeout(), policy.deadServerTimeout(), timeout, policy.trash()));
+    }
+
+    public ClusterSettings withTrashPeriod(Duration period) {
+        return withPolicy(policy.withTrash(policy.trash().withPeriod(period)));
     }
 
     public ClusterSettings withPolicy(MetadataSettings newPolicy) {
@@ -141,10 +157,16 @@ public record ClusterSettings(
 
     ImmutableMap<String, String> toPolicyProperties() {
         return ImmutableMap.of(
-                NodeConfigFiles.CHUNK_SIZE, Units.formatSize(policy.chunkSizeBytes()),
-                NodeConfigFiles.LEASE_TIMEOUT, Units.formatDuration(policy.leaseTimeout()),
-                NodeConfigFiles.DEAD_SERVER_TIMEOUT, Units.formatDuration(policy.deadServerTimeout()),
-                NodeConfigFiles.PARTITION_HOLD_TIMEOUT, Units.formatDuration(policy.partitionHoldTimeout()));
+                NodeConfigFiles.CHUNK_SIZE,
+                Units.formatSize(policy.chunkSizeBytes()),
+                NodeConfigFiles.LEASE_TIMEOUT,
+                Units.formatDuration(policy.leaseTimeout()),
+                NodeConfigFiles.DEAD_SERVER_TIMEOUT,
+                Units.formatDuration(policy.deadServerTimeout()),
+                NodeConfigFiles.PARTITION_HOLD_TIMEOUT,
+                Units.formatDuration(policy.partitionHoldTimeout()),
+                NodeConfigFiles.TRASH_PERIOD,
+                Units.formatDuration(policy.trash().period()));
     }
 
     private static void checkRange(String name, int value, int minValue, int maxValue) {

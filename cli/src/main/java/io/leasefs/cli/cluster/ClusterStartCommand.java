@@ -54,6 +54,12 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     Optional<Duration> partitionHoldTimeout = Optional.empty();
 
     @Option(
+            names = "--trash-period",
+            paramLabel = "TIME",
+            description = "A deleted file can be restored for this time (default: 1d).")
+    Optional<Duration> trashPeriod = Optional.empty();
+
+    @Option(
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first of one consecutive port per node (default: any free range).")
@@ -105,6 +111,7 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     storeName.map(StoreType::parseName).orElse(defaults.storeType()),
                     gatewayCount.orElse(defaults.gatewayCount()));
             settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
+            settings = trashPeriod.map(settings::withTrashPeriod).orElse(settings);
             settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);
             settings = deadServerTimeout.map(settings::withDeadServerTimeout).orElse(settings);
             return partitionHoldTimeout.map(settings::withPartitionHoldTimeout).orElse(settings);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "rm", description = "Delete files or directories.")
+@Command(name = "rm", description = "Move files or directories to the trash.")
 public final class RemoveCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files or directories.")
     List<FilePath> paths;
@@ -27,6 +27,9 @@ public final class RemoveCommand extends ClientCommand {
             description = "Ignore missing paths.")
     boolean ignoresMissingPaths;
 
+    @Option(names = "--permanent", description = "Bypass the trash, so that nothing can be restored.")
+    boolean isPermanent;
+
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         runOnEachPath(paths, path -> {
@@ -34,7 +37,11 @@ public final class RemoveCommand extends ClientCommand {
                 if (!isRecursive && Listings.isDirectory(client, path)) {
                     throw LeaseFsException.create(ErrorCode.IS_DIRECTORY, "%s is a directory; -r deletes it", path);
                 }
-                client.deletePath(path, isRecursive);
+                if (isPermanent) {
+                    client.deletePathPermanently(path, isRecursive);
+                } else {
+                    client.deletePath(path, isRecursive);
+                }
             } catch (NotFoundException error) {
                 if (!ignoresMissingPaths) {
                     throw error;

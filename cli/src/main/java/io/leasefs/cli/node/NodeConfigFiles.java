@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.TrashSettings;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ public final class NodeConfigFiles {
     public static final String LEASE_TIMEOUT = "lease.timeout";
     public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
     public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
+    public static final String TRASH_PERIOD = "trash.period";
+    private static final String TRASH_MAX_FILES = "trash.max.files";
     private static final String IMAGE_THRESHOLD = "image.threshold";
     private static final String SCRUB_PERIOD = "scrub.period";
     private static final String SCRUB_RATE = "scrub.rate";
@@ -42,6 +45,8 @@ public final class NodeConfigFiles {
             LEASE_TIMEOUT,
             DEAD_SERVER_TIMEOUT,
             PARTITION_HOLD_TIMEOUT,
+            TRASH_PERIOD,
+            TRASH_MAX_FILES,
             IMAGE_THRESHOLD);
     public static final List<String> CHUNK_SERVER_KEYS = List.of(
             CLUSTER_ID,
@@ -121,7 +126,13 @@ public final class NodeConfigFiles {
                 file.getSize(CHUNK_SIZE, defaults.chunkSizeBytes()),
                 file.getDuration(LEASE_TIMEOUT, defaults.leaseTimeout()),
                 file.getDuration(DEAD_SERVER_TIMEOUT, defaults.deadServerTimeout()),
-                file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()));
+                file.getDuration(PARTITION_HOLD_TIMEOUT, defaults.partitionHoldTimeout()),
+                new TrashSettings(
+                        file.getDuration(TRASH_PERIOD, defaults.trash().period()),
+                        file.getValue(
+                                TRASH_MAX_FILES,
+                                Long::parseLong,
+                                defaults.trash().maxFileCount())));
     }
 
     /** Quotes or a trailing comment would otherwise become part of a stored identity. */

@@ -33,6 +33,11 @@ final class ResponseValidator {
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
+            case LIST_TRASH ->
+                response.hasTrashPage()
+                        && (!response.getTrashPage().getHasMore()
+                                || response.getTrashPage().getEntriesCount() > 0);
+            case RETENTION_PATH -> response.hasRetention();
             case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
             case LIST_TOKENS_AFTER_NAME ->
                 response.hasTokenPage()

@@ -38,6 +38,8 @@ public final class AccessPolicy {
             case STAT_PATH -> List.of(new ToPathStatus(request.getStatPath()));
             case LIST -> List.of(new ToPath(READ, request.getList().getPath()));
             case LIST_CHUNKS -> List.of(getChunkListAccess(request.getListChunks()));
+            case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
+            case RETENTION_PATH -> List.of(new ToPathStatus(request.getRetentionPath()));
             case ALLOCATE -> List.of(new ToLease(request.getAllocate().getLease()));
             case REPORT_BAD_REPLICA ->
                 List.of(new ToFile(READ, request.getReportBadReplica().getFileId()));
@@ -62,6 +64,15 @@ public final class AccessPolicy {
                         new ToPath(WRITE, edit.getRename().getTargetPath()));
             case DELETE -> List.of(session, new ToPath(WRITE, edit.getDelete().getPath()));
             case RECOVER_PATH -> List.of(session, new ToPath(WRITE, edit.getRecoverPath()));
+            case RESTORE ->
+                List.of(
+                        session,
+                        new ToPath(WRITE, edit.getRestore().getPath()),
+                        new ToPath(WRITE, edit.getRestore().getTargetPath()));
+            case EMPTY_TRASH ->
+                List.of(session, new ToPath(WRITE, edit.getEmptyTrash().getPath()));
+            case SET_RETENTION ->
+                List.of(session, new ToPath(ADMIN, edit.getSetRetention().getPath()));
             // The state machine checks that the session holds the lease.
             case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of(session);
             case OPERATION_NOT_SET ->

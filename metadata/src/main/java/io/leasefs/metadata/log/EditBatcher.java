@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Packs one term's edits into log entries and routes each response to its proposer. Few entries are in flight at
@@ -28,6 +29,7 @@ public final class EditBatcher {
     private final EventLoop loop;
     private final EditLog editLog;
     private final long term;
+    private final LongSupplier expiryClock;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
     private int queuedBytes;
@@ -35,7 +37,8 @@ public final class EditBatcher {
     private boolean isAppendScheduled;
     private boolean isClosed;
 
-    public EditBatcher(EventLoop loop, EditLog editLog, long term) {
+    public EditBatcher(EventLoop loop, EditLog editLog, long term, LongSupplier expiryClock) {
+        this.expiryClock = expiryClock;
         this.loop = loop;
         this.editLog = editLog;
         this.term = term;
@@ -99,6 +102,7 @@ public final class EditBatcher {
                 .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
                 .setTerm(term)
                 .setSequenceNumber(sequenceNumber)
+                .setExpiryClockMillis(expiryClock.getAsLong())
                 .setTimeMillis(loop.getWallClockMillis());
         var proposals = new ArrayList<Proposal>();
         int entryBytes = 0;

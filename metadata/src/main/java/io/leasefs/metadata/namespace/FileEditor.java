@@ -61,6 +61,7 @@ public final class FileEditor {
                 Inode.NO_PARENT_ID,
                 "",
                 timeMillis,
+                namespace.getExpiryClockMillis(),
                 idAllocator.getEpochAfter(0),
                 0,
                 0,
@@ -143,7 +144,7 @@ public final class FileEditor {
                 length,
                 extents.getLength(),
                 file.flushPoint());
-        FileInode closedFile = file.withContent(timeMillis, length, extents.truncateTo(length), null);
+        FileInode closedFile = createClosedFile(file, extents, length, timeMillis);
         CreateFile publication = getLease(file).publication();
         if (publication == null) {
             namespace.putFile(closedFile);
@@ -205,7 +206,12 @@ public final class FileEditor {
                 length,
                 minLength,
                 extents.getLength());
-        namespace.putFile(file.withContent(timeMillis, length, extents.truncateTo(length), null));
+        namespace.putFile(createClosedFile(file, extents, length, timeMillis));
+    }
+
+    private FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {
+        return file.withContent(timeMillis, length, extents.truncateTo(length), null)
+                .withRetentionStart(namespace.getExpiryClockMillis());
     }
 
     private FileInode startEpoch(FileInode file, Lease lease) {

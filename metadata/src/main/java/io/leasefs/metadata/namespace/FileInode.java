@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A file. Each chunk index below {@code chunkCount} is open, if the lease lists it, and sealed otherwise. Any
  * thread may read a safely published instance.
  *
+ * @param retentionStartMillis the {@linkplain Namespace#getExpiryClockMillis expiry clock} at the last close or restore
  * @param epoch raised by every lease grant and revocation
  * @param flushPoint the logged flush point, which is the length of a closed file
  * @param chunkCount the next chunk index
@@ -18,6 +19,7 @@ public record FileInode(
         long parentId,
         String name,
         long modificationTimeMillis,
+        long retentionStartMillis,
         long epoch,
         long flushPoint,
         int chunkCount,
@@ -56,14 +58,40 @@ public record FileInode(
 
     @Override
     public FileInode withLink(long parentId, String name) {
-        return new FileInode(id, parentId, name, modificationTimeMillis, epoch, flushPoint, chunkCount, extents, lease);
+        return new FileInode(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease);
     }
 
     FileInode withLease(long epoch, int chunkCount, Lease lease) {
-        return new FileInode(id, parentId, name, modificationTimeMillis, epoch, flushPoint, chunkCount, extents, lease);
+        return new FileInode(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease);
+    }
+
+    FileInode withRetentionStart(long clockMillis) {
+        return new FileInode(
+                id, parentId, name, modificationTimeMillis, clockMillis, epoch, flushPoint, chunkCount, extents, lease);
     }
 
     FileInode withContent(long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease) {
-        return new FileInode(id, parentId, name, timeMillis, epoch, flushPoint, chunkCount, extents, lease);
+        return new FileInode(
+                id, parentId, name, timeMillis, retentionStartMillis, epoch, flushPoint, chunkCount, extents, lease);
     }
 }

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.namespace;
 
-/** An immutable file or directory. A change replaces the inode, so a snapshot can share it with the live state. */
-public sealed interface Inode permits DirectoryInode, FileInode {
+/** An immutable file, directory or trash entry. A change replaces the inode, so a snapshot can share it. */
+public sealed interface Inode permits DirectoryInode, FileInode, TrashEntry {
     long ROOT_ID = 1;
 
     /** The parent id of the root, and of a file that is published on close. */
@@ -9,6 +9,9 @@ public sealed interface Inode permits DirectoryInode, FileInode {
 
     /** The parent id of a deleted directory whose descendants are not yet reclaimed. */
     long DETACHED_PARENT_ID = -1;
+
+    /** The parent id of the content of a {@link TrashEntry}. Its name is its original path. */
+    long TRASH_PARENT_ID = -2;
 
     long id();
 

@@ -1,9 +1,13 @@
 package io.leasefs.metadata.namespace;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableList;
 import io.leasefs.metadata.wire.FileRecord;
 import io.leasefs.metadata.wire.InodeRecord;
 import io.leasefs.metadata.wire.LeaseRecord;
+import io.leasefs.metadata.wire.TrashEntryRecord;
+import io.leasefs.protocol.wire.DeletionCause;
 
 /** Converts between inodes and their records in an image. */
 final class InodeCodec {
@@ -17,7 +21,7 @@ final class InodeCodec {
                 .setModificationTimeMillis(inode.modificationTimeMillis());
         if (inode instanceof FileInode file) {
             FileRecord.Builder fileRecord = FileRecord.newBuilder()
-                    .setEpoch(file.epoch())
+                    .setEpoch(file.epoch()).setRetentionStartMillis(file.retentionStartMillis())
                     .setFlushPoint(file.flushPoint())
                     .setChunkCount(file.chunkCount());
             file.extents().encodeInto(fileRecord);
@@ -25,14 +29,38 @@ final class InodeCodec {
                 fileRecord.setLease(encodeLease(file.lease()));
             }
             record.setFile(fileRecord);
+        } else if (inode instanceof DirectoryInode directory) {
+            record.setRetentionMillis(directory.retentionMillis());
+        } else if (inode instanceof TrashEntry entry) {
+            record.setTrashEntry(TrashEntryRecord.newBuilder()
+                    .setContentId(entry.contentId())
+                    .setDeletionClockMillis(entry.deletionClockMillis())
+                    .setCause(entry.cause())
+                    .setSize(entry.size()));
         }
         return record.build();
     }
 
     static Inode decodeInode(InodeRecord record) {
+        if (record.hasTrashEntry()) {
+            TrashEntryRecord entry = record.getTrashEntry();
+            checkArgument(
+                    entry.getCause() != DeletionCause.UNRECOGNIZED,
+                    "trash entry %s has an unknown cause",
+                    record.getId());
+            return new TrashEntry(
+                    record.getId(),
+                    record.getName(),
+                    record.getModificationTimeMillis(),
+                    entry.getContentId(),
+                    entry.getDeletionClockMillis(),
+                    entry.getCause(),
+                    entry.getSize());
+        }
         if (!record.hasFile()) {
             return new DirectoryInode(
-                    record.getId(), record.getParentId(), record.getName(), record.getModificationTimeMillis());
+                            record.getId(), record.getParentId(), record.getName(), record.getModificationTimeMillis())
+                    .withRetention(record.getRetentionMillis());
         }
         FileRecord file = record.getFile();
         return new FileInode(
@@ -40,6 +68,7 @@ final class InodeCodec {
                 record.getParentId(),
                 record.getName(),
                 record.getModificationTimeMillis(),
+                file.getRetentionStartMillis(),
                 file.getEpoch(),
                 file.getFlushPoint(),
                 file.getChunkCount(),

@@ -11,6 +11,7 @@ import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * member reaches the same state. An edit whose preconditions fail yields a failure and never an exception.
  */
 public final class MetadataState {
-    public static final int LOG_FORMAT_VERSION = 2;
+    public static final int LOG_FORMAT_VERSION = 3;
 
     private static final MetadataResponse SUCCESS = MetadataResponse.getDefaultInstance();
     private static final MetadataResponse EMPTY_EDIT_RESULT = createResponse(EditResult.newBuilder());
@@ -38,6 +39,8 @@ public final class MetadataState {
     private final IdAllocator idAllocator;
     private final Namespace namespace;
     private final FileEditor fileEditor;
+    private final TrashEditor trashEditor;
+    private final Retention retention;
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
 
@@ -46,8 +49,11 @@ public final class MetadataState {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
         idAllocator = new IdAllocator(header.getIdCounters());
-        namespace = new Namespace(idAllocator, broadcaster);
+        namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
+        namespace.advanceExpiryClock(header.getExpiryClockMillis());
         fileEditor = new FileEditor(namespace, idAllocator);
+        trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
+        retention = new Retention(namespace);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
         header.getTokensList().forEach(tokens::loadToken);
@@ -80,6 +86,7 @@ public final class MetadataState {
     public StateSnapshot takeSnapshot() {
         ImageHeader header = ImageHeader.newBuilder()
                 .setAppliedIndex(appliedIndex)
+                .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
                 .addAllTokens(tokens.listTokens(""))
@@ -103,6 +110,14 @@ public final class MetadataState {
 
     public FileEditor getFileEditor() {
         return fileEditor;
+    }
+
+    public Retention getRetention() {
+        return retention;
+    }
+
+    private TrashEditor getTrashEditor() {
+        return trashEditor;
     }
 
     public OpenFileIndex getOpenFiles() {
@@ -136,6 +151,7 @@ public final class MetadataState {
                     .formatted(index, entry.getFormatVersion(), LOG_FORMAT_VERSION));
         }
         appliedIndex = index;
+        namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
         for (Edit edit : entry.getEditsList()) {
             try {
@@ -171,6 +187,10 @@ public final class MetadataState {
             case REVOKE_TOKEN_HASH -> revokeToken(edit.getRevokeTokenHash());
             case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
             case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
+            case EXPIRE_FILES -> retention.expireFiles(edit.getExpireFiles().getIdsList(), timeMillis);
+            case PURGE_TRASH_ENTRIES ->
+                trashEditor.purgeEntries(edit.getPurgeTrashEntries().getIdsList());
+            case SET_TRASH_ENTRY_SIZE -> trashEditor.setEntrySize(edit.getSetTrashEntrySize());
             case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer());
             case SET_DECOMMISSION -> chunkServers.setDecommission(edit.getSetDecommission());
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
@@ -218,7 +238,14 @@ public final class MetadataState {
                 namespace.deletePath(
                         FilePath.parse(request.getDelete().getPath()),
                         request.getDelete().getRecursive(),
+                        request.getDelete().getPermanent() ? null : DeletionCause.DELETED,
                         timeMillis);
+            case RESTORE -> trashEditor.restoreEntry(request.getRestore(), timeMillis);
+            case EMPTY_TRASH -> {
+                return createResponse(
+                        EditResult.newBuilder().setEmptyTrash(trashEditor.emptyTrash(request.getEmptyTrash())));
+            }
+            case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
             case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
             case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
             case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);

@@ -13,7 +13,9 @@ import com.google.common.collect.Iterators;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.DeletionCause;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -31,11 +33,16 @@ public final class Namespace {
 
     private final InodeTable inodes = new InodeTable();
     private final LongAVLTreeSet detachedDirectoryIds = new LongAVLTreeSet();
+    private final LongAVLTreeSet policyDirectoryIds = new LongAVLTreeSet();
+    private final TrashIndex trash = new TrashIndex();
     private final IdAllocator idAllocator;
     private final StateListener listener;
+    private final Supplier<TrashEditor> trashEditor;
     private long fileCount;
+    private long expiryClockMillis;
 
-    Namespace(IdAllocator idAllocator, StateListener listener) {
+    Namespace(IdAllocator idAllocator, StateListener listener, Supplier<TrashEditor> trashEditor) {
+        this.trashEditor = trashEditor;
         this.idAllocator = idAllocator;
         this.listener = listener;
     }
@@ -53,14 +60,41 @@ public final class Namespace {
     /** Returns the file with this id, or null if it is deleted, with a tree or by itself. */
     public @Nullable FileInode findLiveFile(long fileId) {
         FileInode file = findFile(fileId);
-        if (file == null || detachedDirectoryIds.isEmpty()) {
-            return file;
+        return file != null && isLive(file) ? file : null;
+    }
+
+    /** Returns false if {@code inode} or an ancestor is in the trash or awaits reclaiming. */
+    public boolean isLive(Inode inode) {
+        Inode ancestor = inode;
+        if (!detachedDirectoryIds.isEmpty() || trash.getInodeCount() > trash.getFileCount()) {
+            while (ancestor.parentId() > 0) {
+                ancestor = getInode(ancestor.parentId());
+            }
         }
-        Inode ancestor = file;
-        while (ancestor.parentId() > 0) {
-            ancestor = getInode(ancestor.parentId());
-        }
-        return ancestor.parentId() == Inode.DETACHED_PARENT_ID ? null : file;
+        return ancestor.parentId() >= 0;
+    }
+
+    public @Nullable Inode findInode(long id) {
+        return inodes.findInode(id);
+    }
+
+    public TrashIndex getTrash() {
+        return trash;
+    }
+
+    /** Returns the expiry clock of the last entry: the monotonic time that all leaders have measured. */
+    public long getExpiryClockMillis() {
+        return expiryClockMillis;
+    }
+
+    void advanceExpiryClock(long clockMillis) {
+        expiryClockMillis = Math.max(expiryClockMillis, clockMillis);
+    }
+
+    /** Returns the lowest id above {@code directoryId} of a directory with a retention policy, or 0. */
+    public long findPolicyDirectoryIdAfter(long directoryId) {
+        LongIterator ids = policyDirectoryIds.iterator(directoryId);
+        return ids.hasNext() ? ids.nextLong() : 0;
     }
 
     /** Returns an inode that is known to exist, such as a child of a directory. */
@@ -93,6 +127,10 @@ public final class Namespace {
         while (ancestor.parentId() > 0) {
             names.addFirst(ancestor.name());
             ancestor = getInode(ancestor.parentId());
+        }
+        if (ancestor.parentId() == Inode.TRASH_PARENT_ID) {
+            names.addFirst(ancestor.name());
+            return String.join("/", names) + " (in the trash)";
         }
         return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
     }
@@ -137,7 +175,7 @@ public final class Namespace {
         FilePath path = FilePath.parse(request.getPath());
         FileInode overwrittenFile = checkCreatable(path, request);
         if (overwrittenFile != null) {
-            removeFile(overwrittenFile);
+            moveToTrash(overwrittenFile, path.toString(), DeletionCause.OVERWRITTEN, timeMillis);
         }
         long parentId = createDirectories(getParentPath(path), timeMillis);
         addChild(parentId, path.getName(), file.id(), timeMillis);
@@ -181,7 +219,7 @@ public final class Namespace {
             if (source instanceof DirectoryInode && target instanceof FileInode) {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
             }
-            deletePath(targetPath, false, timeMillis);
+            deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
         }
         long parentId = resolvePath(getParentPath(targetPath)).id();
         removeChild(source, timeMillis);
@@ -189,7 +227,9 @@ public final class Namespace {
         inodes.putInode(source.withLink(parentId, targetPath.getName()));
     }
 
-    void deletePath(FilePath path, boolean recursive, long timeMillis) throws LeaseFsException {
+    /** Moves a file or tree to the trash. It is discarded instead if {@code cause} is null or it holds nothing. */
+    void deletePath(FilePath path, boolean recursive, @Nullable DeletionCause cause, long timeMillis)
+            throws LeaseFsException {
         Inode inode = resolvePath(path);
         if (!recursive
                 && inode instanceof DirectoryInode directory
@@ -199,9 +239,52 @@ public final class Namespace {
         if (path.isRoot()) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "the root directory cannot be deleted");
         }
+        if (cause != null
+                && !(inode instanceof DirectoryInode directory
+                        && directory.childIds().isEmpty())) {
+            moveToTrash(inode, path.toString(), cause, timeMillis);
+            return;
+        }
         removeChild(inode, timeMillis);
         discardInode(inode);
         reclaimInodes(INLINE_RECLAIM_COUNT);
+    }
+
+    void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {
+        removeChild(inode, timeMillis);
+        Inode content = inode.withLink(Inode.TRASH_PARENT_ID, path);
+        inodes.putInode(content);
+        trashEditor.get().addEntry(content, cause, timeMillis);
+    }
+
+    /** Gives the content of a trash entry a path that must be free, and creates missing parents. */
+    void linkInode(Inode content, FilePath path, long timeMillis) throws LeaseFsException {
+        if (findTarget(path, true) != null) {
+            throw createAlreadyExists(path);
+        }
+        long parentId = createDirectories(getParentPath(path), timeMillis);
+        addChild(parentId, path.getName(), content.id(), timeMillis);
+        inodes.putInode(content.withLink(parentId, path.getName()));
+    }
+
+    void putTrashEntry(TrashEntry entry) {
+        inodes.putInode(entry);
+        trash.addEntry(entry);
+    }
+
+    void removeTrashEntry(TrashEntry entry) {
+        inodes.removeInode(entry.id());
+        trash.removeEntry(entry);
+    }
+
+    /** Stores a directory whose retention policy may have changed. */
+    void putDirectory(DirectoryInode directory) {
+        inodes.putInode(directory);
+        if (directory.retentionMillis() == Retention.INHERITED) {
+            policyDirectoryIds.remove(directory.id());
+        } else {
+            policyDirectoryIds.add(directory.id());
+        }
     }
 
     /** Takes up to {@code stepCount} steps, each of which removes one inode of a deleted tree or detaches one. */
@@ -210,6 +293,7 @@ public final class Namespace {
             DirectoryInode directory = getDirectory(detachedDirectoryIds.firstLong());
             if (directory.childIds().isEmpty()) {
                 detachedDirectoryIds.remove(directory.id());
+                policyDirectoryIds.remove(directory.id());
                 inodes.removeInode(directory.id());
             } else {
                 discardInode(getInode(
@@ -222,18 +306,20 @@ public final class Namespace {
     void loadInode(Inode inode) {
         switch (inode) {
             case FileInode file -> putFile(file);
-            case DirectoryInode directory -> inodes.putInode(directory);
+            case DirectoryInode directory -> putDirectory(directory);
+            case TrashEntry entry -> putTrashEntry(entry);
         }
     }
 
     /** Links the loaded inodes, and throws unless they form trees. */
     void rebuildIndexes() {
+        trashEditor.get().checkEntries();
         var rootedDirectoryIds = new LongOpenHashSet();
         inodes.iterateInodes().forEachRemaining(inode -> {
             checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
             if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
                 detachedDirectoryIds.add(getDirectory(inode.id()).id());
-            } else if (inode.parentId() != Inode.NO_PARENT_ID) {
+            } else if (inode.parentId() != Inode.NO_PARENT_ID && inode.parentId() != Inode.TRASH_PARENT_ID) {
                 long siblingId = getDirectory(inode.parentId()).childIds().put(inode.name(), inode.id());
                 checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
             }
@@ -254,8 +340,10 @@ public final class Namespace {
         rootedDirectoryIds.addAll(ancestorIds);
     }
 
-    private void discardInode(Inode inode) {
+    /** Removes a file, or detaches a tree, that no directory or trash entry refers to. */
+    void discardInode(Inode inode) {
         switch (inode) {
+            case TrashEntry entry -> throw new IllegalArgumentException("inode " + entry.id() + " is a trash entry");
             case FileInode file -> removeFile(file);
             case DirectoryInode directory -> {
                 inodes.putInode(directory.withLink(Inode.DETACHED_PARENT_ID, ""));

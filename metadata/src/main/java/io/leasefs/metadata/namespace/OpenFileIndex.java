@@ -23,6 +23,14 @@ public final class OpenFileIndex implements StateListener {
         return fileIds == null ? new long[0] : fileIds.toLongArray();
     }
 
+    /** Returns all open files in id order. */
+    public long[] listAllFileIds() {
+        return fileIdsBySessionId.values().stream()
+                .flatMapToLong(LongSortedSet::longStream)
+                .sorted()
+                .toArray();
+    }
+
     @Override
     public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
         if (before != null && before.lease() != null) {

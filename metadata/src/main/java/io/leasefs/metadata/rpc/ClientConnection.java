@@ -56,7 +56,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
                             "the request has %d bytes, and the limit is %d",
                             request.getSerializedSize(),
                             MAX_REQUEST_BYTES)));
-        } else if (request.hasList() || request.hasListChunks() || request.hasGetStatus()) {
+        } else if (request.hasList() || request.hasListChunks() || request.hasListTrash() || request.hasGetStatus()) {
             queuedPageCalls.add(request);
             startPageCalls();
         } else {

@@ -35,6 +35,10 @@ final class EditValidator {
                 List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
             case DELETE -> List.of(request.getDelete().getPath());
             case RECOVER_PATH -> List.of(request.getRecoverPath());
+            case RESTORE ->
+                List.of(request.getRestore().getPath(), request.getRestore().getTargetPath());
+            case EMPTY_TRASH -> List.of(request.getEmptyTrash().getPath());
+            case SET_RETENTION -> List.of(request.getSetRetention().getPath());
             case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");

@@ -3,6 +3,8 @@ package io.leasefs.metadata.rpc;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.lease.LeaseClock;
 import io.leasefs.metadata.lease.SessionMonitor;
+import io.leasefs.metadata.lifecycle.ExpiryClock;
+import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.ReadBatcher;
@@ -13,6 +15,7 @@ import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
@@ -30,6 +33,7 @@ public final class Leader implements LeaderContext {
     private final ReadBatcher readBatcher;
     private final LeaseClock leaseClock;
     private final SessionMonitor sessionMonitor;
+    private final LifecycleManager lifecycle;
     private final RequestHandler requestHandler;
     private boolean isReclaimInFlight;
 
@@ -43,11 +47,14 @@ public final class Leader implements LeaderContext {
         this.term = term;
         this.state = state;
         this.storage = storage;
-        editBatcher = new EditBatcher(loop, editLog, term);
+        var expiryClock = new ExpiryClock(loop, state.getNamespace().getExpiryClockMillis());
+        editBatcher = new EditBatcher(loop, editLog, term, expiryClock::getMillis);
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
-        requestHandler = new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor);
+        lifecycle = new LifecycleManager(this, state, settings.trash(), expiryClock, storage::computeShortageBytes);
+        requestHandler =
+                new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
     }
 
     public void start() {
@@ -64,6 +71,10 @@ public final class Leader implements LeaderContext {
 
     public void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
         requestHandler.handleRequest(request, callback);
+    }
+
+    public void describeLifecycle(ClusterStatus.Builder status) {
+        lifecycle.describeLifecycle(status);
     }
 
     public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
@@ -108,6 +119,7 @@ public final class Leader implements LeaderContext {
     private void runPeriodicDuties() {
         if (storage.findServiceRefusal() == null) {
             sessionMonitor.expireSessions();
+            lifecycle.runPeriodicDuties();
             reclaimInodes();
         } else {
             sessionMonitor.renewAllSessions();

@@ -57,12 +57,7 @@ final class NamespaceReader {
             return page.addEntries(describeInode(inode, request.getIncludeHealth()))
                     .build();
         }
-        // No name contains U+0000, so this is the lowest string above start_after_name.
-        LongIterator childIds = directory
-                .childIds()
-                .tailMap(request.getStartAfterName() + '\0')
-                .values()
-                .iterator();
+        LongIterator childIds = directory.iterateChildIdsAfter(request.getStartAfterName());
         int maxEntryCount = limitPageSize(request.getMaxEntryCount(), MAX_PAGE_ENTRIES);
         int examinedChunkCount = 0;
         while (childIds.hasNext() && page.getEntriesCount() < maxEntryCount && examinedChunkCount < MAX_HEALTH_CHUNKS) {

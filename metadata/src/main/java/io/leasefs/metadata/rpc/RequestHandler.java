@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.lease.SessionMonitor;
+import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
@@ -30,6 +31,7 @@ final class RequestHandler {
     private final EditBatcher editBatcher;
     private final ReadBatcher readBatcher;
     private final SessionMonitor sessionMonitor;
+    private final LifecycleManager lifecycle;
     private final NamespaceReader reader;
 
     RequestHandler(
@@ -38,13 +40,15 @@ final class RequestHandler {
             StorageManager storage,
             EditBatcher editBatcher,
             ReadBatcher readBatcher,
-            SessionMonitor sessionMonitor) {
+            SessionMonitor sessionMonitor,
+            LifecycleManager lifecycle) {
         this.settings = settings;
         this.state = state;
         this.storage = storage;
         this.editBatcher = editBatcher;
         this.readBatcher = readBatcher;
         this.sessionMonitor = sessionMonitor;
+        this.lifecycle = lifecycle;
         this.reader = new NamespaceReader(state, storage, settings.chunkSizeBytes());
     }
 
@@ -81,6 +85,12 @@ final class RequestHandler {
             case LIST -> answerRead(callback, response -> response.setListing(reader.listDirectory(request.getList())));
             case LIST_CHUNKS ->
                 answerRead(callback, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
+            case LIST_TRASH ->
+                answerRead(callback, response -> response.setTrashPage(lifecycle.listTrash(request.getListTrash())));
+            case RETENTION_PATH ->
+                answerRead(
+                        callback,
+                        response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
             case ALLOCATE ->
                 answerRead(callback, response -> {
                     state.getFileEditor().getLeasedFile(request.getAllocate().getLease());

@@ -133,6 +133,11 @@ public final class StorageManager {
         return locationReader.getLocations(file, chunkIndex);
     }
 
+    /** Returns the file bytes that the trash should give up, or 0 unless the cluster is nearly full. */
+    public long computeShortageBytes() {
+        return SpaceShortage.computeShortageBytes(state.getChunkServers(), directory, settings.chunkSizeBytes());
+    }
+
     public FileHealth computeHealth(FileInode file) {
         return locationReader.computeHealth(file);
     }

@@ -93,7 +93,8 @@ class NamespaceTest {
         }
 
         driver.applyRequest(EditRequest.newBuilder()
-                .setDelete(Delete.newBuilder().setPath("/tree").setRecursive(true)));
+                .setDelete(
+                        Delete.newBuilder().setPath("/tree").setRecursive(true).setPermanent(true)));
         driver.reloadState();
 
         Namespace namespace = driver.getState().getNamespace();

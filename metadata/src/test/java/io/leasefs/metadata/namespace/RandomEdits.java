@@ -4,15 +4,20 @@ import com.google.common.collect.Lists;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.metadata.wire.InodeIds;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EmptyTrash;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.Rename;
+import io.leasefs.protocol.wire.RestoreEntry;
+import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SealChunks;
+import io.leasefs.protocol.wire.SetRetention;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -38,7 +43,7 @@ public final class RandomEdits {
         FileInode file = files.get(random.nextInt(files.size()));
         SealChunks seals = generateSeals(file);
         EditRequest.Builder request = EditRequest.newBuilder();
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(14)) {
             case 0 -> driver.createEdit(request.setClose(seals));
             case 1 -> driver.createEdit(request.setAbandon(seals.getLease()));
             case 2, 3 ->
@@ -53,6 +58,11 @@ public final class RandomEdits {
                         .setRegisterServer(ChunkServerRecord.newBuilder()
                                 .setStorageId(random.nextInt(4))
                                 .setName("chunk-" + random.nextInt(3)));
+            case 8 -> Edit.newBuilder().setExpireFiles(InodeIds.newBuilder().addIds(perturbValue(file.id())));
+            case 9 ->
+                Edit.newBuilder()
+                        .setPurgeTrashEntries(
+                                InodeIds.newBuilder().addIds(perturbValue(file.id() + random.nextInt(4))));
             case 5, 6, 7 -> driver.createEdit(request.setSealChunks(seals));
             default ->
                 driver.createEdit(request.setAddChunks(AddChunks.newBuilder()
@@ -83,12 +93,15 @@ public final class RandomEdits {
 
     private EditRequest.Builder generateNamespaceRequest() {
         EditRequest.Builder request = EditRequest.newBuilder();
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(13)) {
             case 0 ->
                 request.setMakeDirectory(
                         MakeDirectory.newBuilder().setPath(generatePath()).setCreateParents(random.nextBoolean()));
             case 1 ->
-                request.setDelete(Delete.newBuilder().setPath(generatePath()).setRecursive(random.nextBoolean()));
+                request.setDelete(Delete.newBuilder()
+                        .setPath(generatePath())
+                        .setRecursive(random.nextBoolean())
+                        .setPermanent(random.nextInt(3) == 0));
             case 2, 3 ->
                 request.setRename(Rename.newBuilder()
                         .setSourcePath(generatePath())
@@ -97,6 +110,20 @@ public final class RandomEdits {
             case 4 -> request.setAppendPath(generatePath());
             case 5 -> request.setRecoverPath(generatePath());
             case 6 -> request;
+            case 7 ->
+                request.setRestore(RestoreEntry.newBuilder()
+                        .setPath(generatePath())
+                        .setEntryId(perturbValue(0))
+                        .setTargetPath(generatePath()));
+            case 8 ->
+                request.setEmptyTrash(EmptyTrash.newBuilder()
+                        .setPath(generatePath())
+                        .setStartAfterPath(generatePath())
+                        .setStartAfterEntryId(perturbValue(0)));
+            case 9 ->
+                request.setSetRetention(SetRetention.newBuilder()
+                        .setPath(generatePath())
+                        .setPolicy(RetentionPolicy.newBuilder().setPeriodMillis(perturbValue(1000))));
             default ->
                 request.setCreate(CreateFile.newBuilder()
                         .setPath(generatePath())

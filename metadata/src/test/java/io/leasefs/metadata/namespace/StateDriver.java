@@ -49,6 +49,7 @@ public final class StateDriver {
         LogEntry entry = LogEntry.newBuilder()
                 .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
                 .setTimeMillis(index)
+                .setExpiryClockMillis(100 * index)
                 .addEdits(edit)
                 .build();
         return state.applyEntry(index, entry).getFirst();

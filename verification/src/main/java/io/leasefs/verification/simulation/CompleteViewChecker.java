@@ -137,7 +137,7 @@ final class CompleteViewChecker {
     }
 
     private void checkDeletion(DeliveredReports reports, Envelope envelope, DeleteReplica deletion) {
-        FileInode file = committedState.getNamespace().findLiveFile(deletion.getFileId());
+        FileInode file = committedState.getNamespace().findFile(deletion.getFileId());
         if (file == null) {
             return;
         }

@@ -6,11 +6,12 @@ import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.Rename;
+import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.verification.simulation.NamespaceModel.Version;
 import java.util.List;
 import java.util.Map;
 
-/** Creates directories, and renames, deletes, inspects and lists paths, some of which other actors are using. */
+/** Creates directories, and renames, deletes, restores, inspects and lists paths, some of which other actors are using. */
 final class NamespaceActor extends Actor {
     NamespaceActor(Workload workload, SimulatedClient node, SimulatedProcess process) {
         super(workload, node, process);
@@ -20,7 +21,7 @@ final class NamespaceActor extends Actor {
     void startJob() {
         String path = workload.drawPath();
         boolean flag = scheduler.drawChance(0.5);
-        switch (scheduler.getRandom().nextInt(7)) {
+        switch (scheduler.getRandom().nextInt(8)) {
             case 0, 1 ->
                 callEdit(
                         EditRequest.newBuilder()
@@ -29,15 +30,33 @@ final class NamespaceActor extends Actor {
                         () -> client.createDirectory(path, flag),
                         (_, _) -> finishJob());
             case 2 -> renamePath(path, workload.drawPath(), flag);
-            case 3 ->
-                callEdit(
-                        EditRequest.newBuilder()
-                                .setDelete(Delete.newBuilder().setPath(path).setRecursive(flag)),
-                        () -> client.deletePath(path, flag),
-                        (_, _) -> finishJob());
+            case 3 -> deletePath(path, flag, scheduler.drawChance(0.3));
             case 4 -> listDirectory(flag ? path : PathModel.getParent(workload.drawFilePath(true)));
+            case 5 -> {
+                List<String> deletedPaths = workload.getModel().getPaths().listDeletedPaths();
+                restorePath(deletedPaths.isEmpty() ? path : scheduler.drawElement(deletedPaths));
+            }
             default -> getStatus(flag ? path : workload.drawFilePath(true));
         }
+    }
+
+    private void deletePath(String path, boolean recursive, boolean isPermanent) {
+        callEdit(
+                EditRequest.newBuilder()
+                        .setDelete(Delete.newBuilder()
+                                .setPath(path)
+                                .setRecursive(recursive)
+                                .setPermanent(isPermanent)),
+                () -> isPermanent ? client.deletePathPermanently(path, recursive) : client.deletePath(path, recursive),
+                (_, _) -> finishJob());
+    }
+
+    private void restorePath(String path) {
+        callEdit(
+                EditRequest.newBuilder()
+                        .setRestore(RestoreEntry.newBuilder().setPath(path).setTargetPath(path)),
+                () -> client.restorePath(path, 0, path),
+                (_, _) -> finishJob());
     }
 
     private void renamePath(String sourcePath, String targetPath, boolean overwrite) {

@@ -47,6 +47,7 @@ final class NamespaceModel {
     private final Map<Long, Long> lowestRequestIdsBySession = new HashMap<>();
     private final Map<RequestKey, MetadataResponse> responses = new HashMap<>();
     private final List<Version> versions = new ArrayList<>();
+    private boolean hasPurgedEntries;
 
     NamespaceModel(FileHistory files) {
         this.files = files;
@@ -79,6 +80,8 @@ final class NamespaceModel {
                 lowestRequestIdsBySession.put(response.getSession().getSessionId(), 0L);
             case END_SESSION_ID -> endSession(edit.getEndSessionId());
             case FINISH_RECOVERY -> finishRecovery(edit.getFinishRecovery(), response);
+            case PURGE_TRASH_ENTRIES ->
+                hasPurgedEntries |= edit.getPurgeTrashEntries().getIdsCount() > 0;
             case CLIENT_EDIT -> {
                 ErrorCode expectedCode = applyOnce(edit.getClientEdit(), response);
                 if (expectedCode != response.getFailure().getCode()) {
@@ -95,9 +98,8 @@ final class NamespaceModel {
                 return;
             }
         }
-        leasesByFileId
-                .entrySet()
-                .removeIf(entry -> entry.getValue().publication == null && !paths.containsFile(entry.getKey()));
+        leasesByFileId.replaceAll((fileId, lease) ->
+                lease.publication == null && !paths.containsFile(fileId) ? new Lease(0, lease.epoch, null) : lease);
         addVersion();
     }
 
@@ -126,6 +128,15 @@ final class NamespaceModel {
             case MAKE_DIRECTORY -> paths.makeDirectory(request.getMakeDirectory());
             case RENAME -> paths.renamePath(request.getRename());
             case DELETE -> paths.deletePath(request.getDelete());
+            case RESTORE -> {
+                // The model has no clock. Purges go oldest first, so without the last deletion of a path there is none.
+                if (hasPurgedEntries && response.getFailure().getCode() == ErrorCode.NOT_FOUND) {
+                    paths.purgeDeletions(request.getRestore().getPath());
+                }
+                yield paths.restorePath(request.getRestore().getPath());
+            }
+            case EMPTY_TRASH, SET_RETENTION ->
+                throw new IllegalArgumentException("no actor sends " + request.getOperationCase());
             case CREATE -> createFile(request, grant);
             case APPEND_PATH -> appendFile(request, grant);
             case ADD_CHUNKS -> checkLease(request.getAddChunks().getLease());
@@ -209,7 +220,7 @@ final class NamespaceModel {
                 NamespaceChecker.NAME,
                 "the leader logged an invalid recovery: %s",
                 response.getFailure().getMessage());
-        if (code == SUCCESS && paths.containsFile(request.getFileId())) {
+        if (code == SUCCESS) {
             Lease lease = leasesByFileId.remove(request.getFileId());
             checkInvariant(
                     lease != null && lease.sessionId == 0,

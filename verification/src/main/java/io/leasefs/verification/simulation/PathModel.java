@@ -1,10 +1,13 @@
 package io.leasefs.verification.simulation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.Rename;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +22,9 @@ final class PathModel {
     static final long ABSENT = -1;
 
     private final TreeMap<String, Long> entries;
+
+    /** The deleted trees of each path, the most recent last. A copy of the model does not have them. */
+    private final ListMultimap<String, Map<String, Long>> deletedTrees = ArrayListMultimap.create();
 
     PathModel() {
         entries = new TreeMap<>(Map.of("/", DIRECTORY));
@@ -69,6 +75,7 @@ final class PathModel {
 
     /** Adds or replaces an entry, and creates its missing ancestors. */
     void putEntry(String path, long entry) {
+        if (entry != DIRECTORY) { moveToTrash(path); }
         entries.put(path, entry);
         if (getEntry(getParent(path)) == ABSENT) {
             putEntry(getParent(path), DIRECTORY);
@@ -86,6 +93,7 @@ final class PathModel {
         if (code == SUCCESS) {
             var descendants = new TreeMap<>(getDescendants(sourcePath));
             removeTree(sourcePath);
+            moveToTrash(targetPath);
             entries.put(targetPath, source);
             descendants.forEach((path, entry) -> entries.put(targetPath + path.substring(sourcePath.length()), entry));
         }
@@ -99,8 +107,40 @@ final class PathModel {
         if (!request.getRecursive() && !getDescendants(request.getPath()).isEmpty()) {
             return ErrorCode.DIRECTORY_NOT_EMPTY;
         }
+        if (!request.getPermanent()) {
+            moveToTrash(request.getPath());
+        }
         removeTree(request.getPath());
         return SUCCESS;
+    }
+
+    /** Restores the most recent deletion of {@code path} in place. */
+    ErrorCode restorePath(String path) {
+        if (!deletedTrees.containsKey(path)) {
+            return ErrorCode.NOT_FOUND;
+        }
+        ErrorCode code = getEntry(path) == ABSENT ? checkParent(path, true) : ErrorCode.ALREADY_EXISTS;
+        if (code == SUCCESS) {
+            deletedTrees.get(path).removeLast().forEach(this::putEntry);
+        }
+        return code;
+    }
+
+    List<String> listDeletedPaths() {
+        return deletedTrees.keySet().stream().sorted().toList();
+    }
+
+    void purgeDeletions(String path) {
+        deletedTrees.removeAll(path);
+    }
+
+    private void moveToTrash(String path) {
+        var tree = new TreeMap<>(getDescendants(path));
+        if (getEntry(path) > DIRECTORY || !tree.isEmpty()) {
+            tree.put(path, getEntry(path));
+            deletedTrees.put(path, tree);
+            removeTree(path);
+        }
     }
 
     static String getParent(String path) {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.TrashSettings;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.ReportCommand;
 import java.time.Duration;
@@ -92,7 +93,8 @@ public final class RandomizedRun {
                         scheduler.drawElement(List.of(64L << 10, 64L << 10, 100_000L, 1L << 20)),
                         Duration.ofMillis(random.nextInt(3_000, 8_000)),
                         deadServerTimeout,
-                        deadServerTimeout.multipliedBy(random.nextInt(1, 4))),
+                        deadServerTimeout.multipliedBy(random.nextInt(1, 4)),
+                        TrashSettings.DEFAULT.withPeriod(Duration.ofSeconds(scheduler.drawElement(List.of(0, 3, 30))))),
                 new ChunkServerSettings(
                         Duration.ofSeconds(random.nextInt(5, 20)),
                         16 << 20,

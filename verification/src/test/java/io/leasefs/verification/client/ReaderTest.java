@@ -159,7 +159,7 @@ class ReaderTest extends SimulatedClientFixture {
         assertRange(reader, 0, 1000 + CHUNK_BYTES);
 
         CompletableFuture<Long> wait = reader.waitForData(reader.getLength());
-        cluster.waitForResult(client.deletePath("/renamed", false));
+        cluster.waitForResult(client.deletePathPermanently("/renamed", false));
         assertFailure(wait, ErrorCode.NOT_FOUND);
         cluster.runFor(Duration.ofSeconds(30));
         assertFailure(reader.read(0, ByteBuffer.allocate(1)), ErrorCode.NOT_FOUND);

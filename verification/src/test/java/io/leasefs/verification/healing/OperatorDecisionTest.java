@@ -43,7 +43,7 @@ final class OperatorDecisionTest {
         fixture.waitUntilNoAlerts();
         fixture.cluster.waitUntilFullyReplicated();
         for (var entry : fixture.cluster.client().listDirectory("/")) {
-            fixture.cluster.client().deletePath(entry.path(), true);
+            fixture.cluster.client().deletePathPermanently(entry.path(), true);
         }
     }
 

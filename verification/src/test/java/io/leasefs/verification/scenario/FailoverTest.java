@@ -240,7 +240,7 @@ class FailoverTest extends ScenarioFixture {
 
         assertThat(progressCounts).hasSizeGreaterThan(10);
         assertThat(verdicts).isEmpty();
-        cluster.waitForResult(client.getAsyncClient().deletePath("/archive", true));
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently("/archive", true));
     }
 
     /** Logs closed files whose chunks no server holds, and returns the number of chunks. */

@@ -55,7 +55,7 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         List<MetadataResponse> lateEdits =
                 recordEdits(edit -> edit.getClientEdit().hasAddChunks());
 
-        cluster.waitForResult(client.getAsyncClient().deletePath(deletedPath, true));
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(deletedPath, true));
         heldAllocation.removeRule();
 
         waitForElement(lateEdits);
@@ -74,7 +74,7 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         // The leader logs the delete, and decides the recovery before it has applied the delete.
         SimulatedLogMember leaderLog = cluster.waitForLeader().getLogMember();
         leaderLog.setApplyStalled(true);
-        CompletableFuture<Void> delete = client.getAsyncClient().deletePath(deletedPath, true);
+        CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently(deletedPath, true);
         waitForElement(recordEdits(edit -> edit.getClientEdit().hasDelete()));
         heldAnswers.removeRule();
         cluster.runFor(Duration.ofMillis(100));

@@ -87,7 +87,7 @@ class RecoveryTest extends StorageFixture {
         lateServer.pauseProcess();
         cluster.crashLeader();
 
-        cluster.waitForResult(client.getAsyncClient().deletePath(PATH, false));
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
         cluster.runFor(Duration.ofMillis(200));
 
         assertThatThrownBy(() -> writer.writeAndFlush(expectedBytes)).isInstanceOf(LeaseLostException.class);

@@ -72,7 +72,7 @@ class RepairTest extends StorageFixture {
         lateServer.pauseProcess();
         cluster.crashLeader();
 
-        cluster.waitForResult(client.getAsyncClient().deletePath(PATH, false));
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(getAlert("view_incomplete").getCause()).contains(lateServer.toString());
         assertThat(countReplicas()).isEqualTo(16 * 3);

@@ -1,0 +1,164 @@
+package io.leasefs.metadata.lifecycle;
+
+import io.leasefs.metadata.TrashSettings;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.Retention;
+import io.leasefs.metadata.namespace.TrashEditor;
+import io.leasefs.metadata.namespace.TrashEntry;
+import io.leasefs.metadata.namespace.TrashIndex;
+import io.leasefs.metadata.namespace.TreeMeasurement;
+import io.leasefs.metadata.report.Alerts;
+import io.leasefs.metadata.storage.LeaderContext;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.InodeIds;
+import io.leasefs.metadata.wire.SetTrashEntrySize;
+import io.leasefs.metadata.wire.TreeSize;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ListTrash;
+import io.leasefs.protocol.wire.RetentionStatus;
+import io.leasefs.protocol.wire.TrashPage;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's duties for retention and the trash. Each runs in bounded steps, with at most one edit in flight. */
+public final class LifecycleManager {
+    /** A failover loses the time since the last entry, so an idle leader logs the expiry clock this often. */
+    private static final long CLOCK_LOG_INTERVAL_MILLIS = 60_000;
+
+    private static final int MEASUREMENT_STEPS_PER_TICK = 2048;
+
+    private final LeaderContext context;
+    private final Namespace namespace;
+    private final Retention retention;
+    private final TrashSettings settings;
+    private final ExpiryClock clock;
+    private final RetentionScanner scanner;
+    private final TrashPurger purger;
+    private final Set<Edit.OperationCase> editsInFlight = EnumSet.noneOf(Edit.OperationCase.class);
+    private @Nullable TreeMeasurement measurement;
+    private long measuredEntryId;
+
+    public LifecycleManager(
+            LeaderContext context,
+            MetadataState state,
+            TrashSettings settings,
+            ExpiryClock clock,
+            LongSupplier shortageBytesSupplier) {
+        this.context = context;
+        this.namespace = state.getNamespace();
+        this.retention = state.getRetention();
+        this.settings = settings;
+        this.clock = clock;
+        scanner = new RetentionScanner(namespace);
+        purger = new TrashPurger(namespace.getTrash(), settings, shortageBytesSupplier);
+    }
+
+    /** Runs at each tick of the lease clock, while the leader serves clients. */
+    public void runPeriodicDuties() {
+        purgeEntries();
+        expireFiles();
+        measureEntry();
+    }
+
+    public TrashPage listTrash(ListTrash request) throws LeaseFsException {
+        return TrashPages.buildPage(
+                namespace, request, clock.getMillis() - settings.period().toMillis());
+    }
+
+    public RetentionStatus describeRetention(String path) throws LeaseFsException {
+        return retention.describeRetention(FilePath.parse(path), clock.getMillis());
+    }
+
+    /** Sets {@code trash} and adds {@code alerts}. */
+    public void describeLifecycle(ClusterStatus.Builder status) {
+        purger.describeTrash(status);
+        if (hasPolicies() && getExpiryAllowance() == 0) {
+            status.addAlerts(
+                    Alerts.createAlert(
+                            "retention_delayed",
+                            "Expired files are kept, because the number of trash entries has reached half of trash.max.files.",
+                            "Check the retention periods. Then run `leasefs trash empty`, shorten trash.period, or raise trash.max.files."));
+        }
+    }
+
+    /** Returns how many files may expire now. Retention never evicts, so a mistaken policy can be undone in full. */
+    private long getExpiryAllowance() {
+        return Math.max(
+                0,
+                settings.maxFileCount() / 2 - namespace.getTrash().getEntries().size());
+    }
+
+    private boolean hasPolicies() {
+        return namespace.findPolicyDirectoryIdAfter(0) != 0;
+    }
+
+    private void purgeEntries() {
+        if (editsInFlight.contains(Edit.OperationCase.PURGE_TRASH_ENTRIES)) {
+            return;
+        }
+        List<Long> entryIds = purger.chooseEntries(clock.getMillis());
+        boolean isClockLogDue = clock.getMillis() - namespace.getExpiryClockMillis() > CLOCK_LOG_INTERVAL_MILLIS
+                && (hasPolicies() || !namespace.getTrash().getEntries().isEmpty());
+        if (!entryIds.isEmpty() || isClockLogDue) {
+            // A full batch is followed at once, so that purges keep up with deletes.
+            proposeEdit(
+                    Edit.newBuilder().setPurgeTrashEntries(InodeIds.newBuilder().addAllIds(entryIds)),
+                    entryIds.size() == TrashEditor.MAX_PURGES_PER_EDIT ? this::purgeEntries : () -> {});
+        }
+    }
+
+    private void expireFiles() {
+        if (editsInFlight.contains(Edit.OperationCase.EXPIRE_FILES)) {
+            return;
+        }
+        List<Long> fileIds = scanner.findExpiredFiles(clock.getMillis(), getExpiryAllowance());
+        if (!fileIds.isEmpty()) {
+            proposeEdit(Edit.newBuilder().setExpireFiles(InodeIds.newBuilder().addAllIds(fileIds)), () -> {});
+        }
+    }
+
+    private void measureEntry() {
+        if (editsInFlight.contains(Edit.OperationCase.SET_TRASH_ENTRY_SIZE)) {
+            return;
+        }
+        TrashIndex trash = namespace.getTrash();
+        TrashEntry entry = trash.findEntry(measuredEntryId);
+        if (measurement == null || entry == null) {
+            entry = trash.findUnmeasuredEntry(measuredEntryId);
+            if (entry == null) {
+                return;
+            }
+            measuredEntryId = entry.id();
+            measurement = new TreeMeasurement(namespace, namespace.getInode(entry.contentId()));
+        }
+        measurement.measureInodes(MEASUREMENT_STEPS_PER_TICK);
+        if (measurement.isFinished()) {
+            TreeSize size = measurement.getSize();
+            measurement = null;
+            if (!size.equals(entry.size())) {
+                proposeEdit(
+                        Edit.newBuilder()
+                                .setSetTrashEntrySize(SetTrashEntrySize.newBuilder()
+                                        .setEntryId(entry.id())
+                                        .setSize(size)),
+                        () -> {});
+            }
+        }
+    }
+
+    private void proposeEdit(Edit.Builder edit, Runnable onSuccess) {
+        editsInFlight.add(edit.getOperationCase());
+        context.proposeEdit(edit.build(), response -> {
+            editsInFlight.remove(edit.getOperationCase());
+            if (!response.hasFailure()) {
+                onSuccess.run();
+            }
+        });
+    }
+}

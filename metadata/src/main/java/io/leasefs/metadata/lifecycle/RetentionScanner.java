@@ -1,0 +1,72 @@
+package io.leasefs.metadata.lifecycle;
+
+import io.leasefs.metadata.namespace.DirectoryInode;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.Retention;
+import io.leasefs.metadata.namespace.TreeCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds expired files by traversing the directories that have a retention period, a bounded number of steps per call.
+ * It needs no index per file, so renaming a tree or changing its policy costs nothing.
+ */
+final class RetentionScanner {
+    private static final int STEPS_PER_CALL = 2048;
+    private static final int STEPS_PER_BATCH = 128;
+    private static final int MAX_FILES_PER_CALL = 512;
+    private static final long MIN_PASS_INTERVAL_MILLIS = 1000;
+
+    private final Namespace namespace;
+    private @Nullable TreeCursor cursor;
+    private long directoryId;
+    private long nextPassMillis;
+
+    RetentionScanner(Namespace namespace) {
+        this.namespace = namespace;
+    }
+
+    /** Continues the traversal, and returns at most {@code maxFileCount} files. */
+    List<Long> findExpiredFiles(long clockMillis, long maxFileCount) {
+        var fileIds = new ArrayList<Long>();
+        int fileLimit = (int) Math.min(maxFileCount, MAX_FILES_PER_CALL);
+        int stepCount = 0;
+        while (stepCount++ < STEPS_PER_CALL && fileIds.size() < fileLimit) {
+            if (cursor == null) {
+                cursor = openNextDirectory(clockMillis);
+                if (cursor == null) {
+                    break;
+                }
+            }
+            long periodMillis =
+                    namespace.findInode(directoryId) instanceof DirectoryInode directory && namespace.isLive(directory)
+                            ? directory.retentionMillis()
+                            : Retention.INHERITED;
+            if (periodMillis == Retention.INHERITED || periodMillis == Retention.FOREVER || cursor.isFinished()) {
+                cursor = null;
+                continue;
+            }
+            stepCount += cursor.visitInodes(Math.min(STEPS_PER_BATCH, fileLimit - fileIds.size()), inode -> {
+                if (inode instanceof FileInode file && Retention.hasExpired(file, periodMillis, clockMillis)) {
+                    fileIds.add(file.id());
+                }
+                return inode instanceof DirectoryInode child && child.retentionMillis() == Retention.INHERITED;
+            });
+        }
+        return fileIds;
+    }
+
+    /** Returns null between two passes. */
+    private @Nullable TreeCursor openNextDirectory(long clockMillis) {
+        if (directoryId == 0) {
+            if (clockMillis < nextPassMillis) {
+                return null;
+            }
+            nextPassMillis = clockMillis + MIN_PASS_INTERVAL_MILLIS;
+        }
+        directoryId = namespace.findPolicyDirectoryIdAfter(directoryId);
+        return directoryId == 0 ? null : new TreeCursor(namespace, directoryId);
+    }
+}

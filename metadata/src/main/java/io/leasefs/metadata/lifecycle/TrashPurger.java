@@ -1,0 +1,94 @@
+package io.leasefs.metadata.lifecycle;
+
+import com.google.common.collect.Iterables;
+import io.leasefs.metadata.TrashSettings;
+import io.leasefs.metadata.namespace.TrashEditor;
+import io.leasefs.metadata.namespace.TrashEntry;
+import io.leasefs.metadata.namespace.TrashIndex;
+import io.leasefs.metadata.report.Alerts;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.TrashStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the trash entries to purge, the oldest first: those whose period has ended, and those that are evicted
+ * because the cluster is nearly full or the trash holds too many files.
+ */
+final class TrashPurger {
+    private static final Logger LOG = LoggerFactory.getLogger(TrashPurger.class);
+
+    /** The time for chunk servers to delete evicted replicas and report their space. */
+    private static final long EVICTION_INTERVAL_MILLIS = 3000;
+
+    private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
+    private static final long WARNING_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+
+    private final TrashIndex trash;
+    private final TrashSettings settings;
+    private final LongSupplier shortageBytesSupplier;
+    private long shortageBytes;
+    private long nextSpaceCheckMillis;
+    private long evictedEntryCount;
+    private long nextWarningMillis;
+
+    TrashPurger(TrashIndex trash, TrashSettings settings, LongSupplier shortageBytesSupplier) {
+        this.trash = trash;
+        this.settings = settings;
+        this.shortageBytesSupplier = shortageBytesSupplier;
+    }
+
+    /** The entries of the previous call must have been purged, or their edit must have failed. */
+    List<Long> chooseEntries(long clockMillis) {
+        if (trash.getEntries().isEmpty()) {
+            shortageBytes = 0;
+            return List.of();
+        }
+        if (clockMillis >= nextSpaceCheckMillis) {
+            shortageBytes = shortageBytesSupplier.getAsLong();
+            nextSpaceCheckMillis =
+                    clockMillis + (shortageBytes > 0 ? EVICTION_INTERVAL_MILLIS : SPACE_CHECK_INTERVAL_MILLIS);
+        }
+        var entryIds = new ArrayList<Long>();
+        long newerInodeCount = trash.getInodeCount();
+        for (TrashEntry entry : Iterables.limit(trash.getEntries(), TrashEditor.MAX_PURGES_PER_EDIT)) {
+            newerInodeCount -= entry.size().getInodeCount();
+            if (clockMillis - entry.deletionClockMillis() <= settings.period().toMillis()) {
+                if (shortageBytes > 0) {
+                    recordEviction(clockMillis, "the cluster was nearly full");
+                } else if (newerInodeCount > settings.maxFileCount()) {
+                    recordEviction(clockMillis, "the trash exceeded trash.max.files");
+                } else {
+                    break;
+                }
+            }
+            entryIds.add(entry.id());
+            // An entry of unknown size may be enough.
+            shortageBytes = entry.size().getIsLowerBound()
+                    ? 0
+                    : Math.max(0, shortageBytes - entry.size().getByteCount());
+        }
+        return entryIds;
+    }
+
+    void describeTrash(ClusterStatus.Builder status) {
+        status.setTrash(TrashStatus.newBuilder()
+                .setEntryCount(trash.getEntries().size())
+                .setFileCount(trash.getFileCount())
+                .setByteCount(trash.getByteCount())
+                .setPeriodMillis(settings.period().toMillis())
+                .setEvictedEntryCount(evictedEntryCount));
+    }
+
+    private void recordEviction(long clockMillis, String cause) {
+        if (clockMillis >= nextWarningMillis) {
+            LOG.warn("Purging the oldest trash entries early, because {}", cause);
+        }
+        evictedEntryCount++;
+        nextWarningMillis = clockMillis + WARNING_INTERVAL_MILLIS;
+    }
+}

@@ -1,0 +1,115 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.Iterators;
+import io.leasefs.metadata.wire.TreeSize;
+import io.leasefs.protocol.FilePath;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The trash entries by age and by path, with totals. It is derived from the inodes, and is not part of an image. */
+public final class TrashIndex {
+    private static final Comparator<PathKey> PATH_ORDER =
+            Comparator.comparing(PathKey::path).thenComparingLong(PathKey::entryId);
+
+    private record PathKey(String path, long entryId) {}
+
+    private final Long2ObjectAVLTreeMap<TrashEntry> entriesById = new Long2ObjectAVLTreeMap<>();
+    private final TreeMap<PathKey, TrashEntry> entriesByPath = new TreeMap<>(PATH_ORDER);
+    private final TreeSet<Long> unmeasuredEntryIds = new TreeSet<>();
+    private long inodeCount;
+    private long fileCount;
+    private long byteCount;
+
+    TrashIndex() {}
+
+    public @Nullable TrashEntry findEntry(long entryId) {
+        return entriesById.get(entryId);
+    }
+
+    /** Returns a view of all entries, the oldest first. */
+    public Collection<TrashEntry> getEntries() {
+        return Collections.unmodifiableCollection(entriesById.values());
+    }
+
+    /** Iterates over the entries at or below {@code path} that follow the given position, by path and then by id. */
+    public Iterator<TrashEntry> iterateEntries(FilePath path, String startAfterPath, long startAfterEntryId) {
+        var position = new PathKey(startAfterPath, startAfterEntryId);
+        String text = path.isRoot() ? "" : path.toString();
+        // Siblings such as "/a.ts" sort between "/a" and "/a/", and '0' is the character after '/'.
+        return Iterators.concat(
+                iterateRange(position, new PathKey(text, 0), new PathKey(text, Long.MAX_VALUE)),
+                iterateRange(position, new PathKey(text + '/', 0), new PathKey(text + '0', 0)));
+    }
+
+    /** Returns the next entry after {@code entryId}, cyclically, whose size is a lower bound. */
+    public @Nullable TrashEntry findUnmeasuredEntry(long entryId) {
+        if (unmeasuredEntryIds.isEmpty()) {
+            return null;
+        }
+        return findEntry(Objects.requireNonNullElse(unmeasuredEntryIds.higher(entryId), unmeasuredEntryIds.first()));
+    }
+
+    /** Returns the number of files and directories in all entries. */
+    public long getInodeCount() {
+        return inodeCount;
+    }
+
+    public long getFileCount() {
+        return fileCount;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    long getLastEntryId() {
+        return entriesById.isEmpty() ? 0 : entriesById.lastLongKey();
+    }
+
+    /** Returns the entry of {@code path} with this id, or the most recent one if {@code entryId} is 0. */
+    @Nullable
+    TrashEntry findEntryOfPath(String path, long entryId) {
+        if (entryId != 0) {
+            return entriesByPath.get(new PathKey(path, entryId));
+        }
+        Map.Entry<PathKey, TrashEntry> last = entriesByPath.floorEntry(new PathKey(path, Long.MAX_VALUE));
+        return last != null && last.getKey().path().equals(path) ? last.getValue() : null;
+    }
+
+    void addEntry(TrashEntry entry) {
+        entriesById.put(entry.id(), entry);
+        entriesByPath.put(new PathKey(entry.name(), entry.id()), entry);
+        if (entry.size().getIsLowerBound()) {
+            unmeasuredEntryIds.add(entry.id());
+        }
+        addToTotals(entry.size(), 1);
+    }
+
+    void removeEntry(TrashEntry entry) {
+        entriesById.remove(entry.id());
+        entriesByPath.remove(new PathKey(entry.name(), entry.id()));
+        unmeasuredEntryIds.remove(entry.id());
+        addToTotals(entry.size(), -1);
+    }
+
+    private void addToTotals(TreeSize size, int sign) {
+        inodeCount += sign * size.getInodeCount();
+        fileCount += sign * size.getFileCount();
+        byteCount += sign * size.getByteCount();
+    }
+
+    private Iterator<TrashEntry> iterateRange(PathKey position, PathKey start, PathKey end) {
+        PathKey lowerBound = PATH_ORDER.compare(position, start) > 0 ? position : start;
+        return PATH_ORDER.compare(lowerBound, end) >= 0
+                ? Collections.emptyIterator()
+                : entriesByPath.subMap(lowerBound, false, end, false).values().iterator();
+    }
+}

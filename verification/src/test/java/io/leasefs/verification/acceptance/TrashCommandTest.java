@@ -1,0 +1,110 @@
+package io.leasefs.verification.acceptance;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.CreateOptions;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The commands of the trash and of retention, on a cluster of processes. */
+final class TrashCommandTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.startCluster(TestCluster.MINIMAL_SETTINGS.withTrashPeriod(Duration.ofHours(5)));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void restoresRemovedFilesByPathAndById() throws Exception {
+        for (String text : List.of("first", "second")) {
+            writeText("/versions/é a.ts", text);
+            runCommand("rm", "/versions/é a.ts").assertSuccess();
+        }
+        assertThat(runCommand("trash", "ls", "/versions").getLines())
+                .hasSize(3)
+                .last()
+                .asString()
+                .containsSubsequence("deleted", "4h", "6", "/versions/é a.ts");
+        String firstId = runCommand("trash", "ls", "/versions", "--json")
+                .parseJson()
+                .get("id")
+                .asText();
+
+        runCommand("trash", "restore", "/versions/é a.ts").assertSuccess();
+        runCommand("trash", "restore", "/versions/é a.ts").assertFailure("already exists");
+        runCommand("trash", "restore", "/versions/é a.ts", "--id", firstId, "--to", "/new/a.ts")
+                .assertSuccess();
+
+        assertThat(runCommand("cat", "/versions/é a.ts").getText()).isEqualTo("second");
+        assertThat(runCommand("cat", "/new/a.ts").getText()).isEqualTo("first");
+    }
+
+    @Test
+    void permanentRemovalAndEmptyingLeaveNothingToRestore() throws Exception {
+        writeText("/purged/a", "a");
+        writeText("/purged/b/1", "b");
+        runCommand("rm", "--permanent", "/purged/a").assertSuccess();
+        runCommand("rm", "-r", "/purged/b").assertSuccess();
+
+        runCommand("trash", "empty").assertUsageError("PATH");
+        assertThat(runCommand("trash", "empty", "/purged").getText()).isEqualTo("Purged entries: 1\n");
+
+        runCommand("trash", "restore", "--all", "/purged").assertFailure("the trash has no entry for /purged");
+    }
+
+    @Test
+    void mistakenRetentionPeriodSparesOpenFilesAndCanBeUndone() throws Exception {
+        cluster.client().createDirectory("/cameras", false);
+        try (OutputStream recording = cluster.client().createFile("/cameras/live.ts")) {
+            writeText("/cameras/door/1.ts", "one");
+            writeText("/cameras/yard/2.ts", "two");
+            runCommand("retention", "set", "/cameras", "1s").assertSuccess();
+            waitUntil(
+                    "both files have expired",
+                    () -> cluster.client().listTrashPage("/cameras", null).getEntriesCount() == 2);
+
+            runCommand("retention", "set", "/cameras", "30d").assertSuccess();
+            recording.write(1);
+        }
+        runCommand("trash", "restore", "--all", "/cameras").assertSuccess();
+
+        assertThat(runCommand("cat", "/cameras/door/1.ts", "/cameras/yard/2.ts").getText())
+                .isEqualTo("onetwo");
+        assertThat(runCommand("retention", "show", "--json", "/cameras/door/1.ts")
+                        .getText())
+                .isEqualTo("{\"period\":\"30d\",\"directory\":\"/cameras\",\"expires_in\":\"29d\"}\n");
+        runCommand("retention", "clear", "/cameras").assertSuccess();
+        assertThat(runCommand("retention", "show", "/cameras").getText()).isEqualTo("period  forever\n");
+    }
+
+    @Test
+    void refusesInvalidRetention() throws Exception {
+        writeText("/invalid/file", "");
+        runCommand("retention", "set", "/invalid", "30").assertUsageError("not a duration");
+        runCommand("retention", "set", "/invalid", "0s").assertFailure("between 1s and 36500d");
+        runCommand("retention", "set", "/invalid/file", "forever").assertFailure("not a directory");
+    }
+
+    private static CommandResult runCommand(String... arguments) throws Exception {
+        return cluster.commands().runCommand(arguments);
+    }
+
+    private static void writeText(String path, String text) throws IOException {
+        try (OutputStream output = cluster.client().createFile(path, CreateOptions.DEFAULT.withCreateParents(true))) {
+            output.write(text.getBytes(UTF_8));
+        }
+    }
+}
