@@ -5,7 +5,6 @@ import io.leasefs.metadata.TrashSettings;
 import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
-import io.leasefs.metadata.report.Alerts;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.TrashStatus;
 import java.time.Duration;

@@ -21,7 +21,8 @@ final class InodeCodec {
                 .setModificationTimeMillis(inode.modificationTimeMillis());
         if (inode instanceof FileInode file) {
             FileRecord.Builder fileRecord = FileRecord.newBuilder()
-                    .setEpoch(file.epoch()).setRetentionStartMillis(file.retentionStartMillis())
+                    .setEpoch(file.epoch())
+                    .setRetentionStartMillis(file.retentionStartMillis())
                     .setFlushPoint(file.flushPoint())
                     .setChunkCount(file.chunkCount());
             file.extents().encodeInto(fileRecord);

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.storage;
 
-import com.google.common.math.LongMath;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerState;
@@ -12,6 +11,9 @@ final class SpaceShortage {
     /** At the default chunk size this is 512 MiB, or 50 s of writes to a server of the design load. */
     private static final int HEADROOM_CHUNKS_PER_SERVER = 8;
 
+    /** On large disks the headroom also covers the time that compaction takes. */
+    private static final double HEADROOM_FRACTION = 0.01;
+
     private SpaceShortage() {}
 
     /**
@@ -21,7 +23,8 @@ final class SpaceShortage {
     static long computeShortageBytes(ChunkServerTable registrations, ServerDirectory directory, long chunkSizeBytes) {
         long serverCount = 0;
         long writableCount = 0;
-        long availableBytes = 0;
+        double availableBytes = 0;
+        double capacityBytes = 0;
         for (ChunkServerRecord registration : registrations.getServers()) {
             if (registration.getIsDead() || registration.getDecommissionId() != 0) {
                 continue;
@@ -31,12 +34,13 @@ final class SpaceShortage {
                 return 0;
             }
             serverCount++;
-            availableBytes =
-                    LongMath.saturatedAdd(availableBytes, server.getUsage().getAvailableBytes());
+            availableBytes += (double) server.getUsage().getAvailableBytes();
+            capacityBytes += (double) server.getUsage().getCapacityBytes();
             writableCount += server.getUsage().getAvailableBytes() >= 2 * chunkSizeBytes ? 1 : 0;
         }
         long headroomBytes = serverCount * HEADROOM_CHUNKS_PER_SERVER * chunkSizeBytes;
-        boolean isNearlyFull = availableBytes < headroomBytes || writableCount < Protocols.REPLICA_COUNT;
+        boolean isNearlyFull = availableBytes < Math.max((double) headroomBytes, capacityBytes * HEADROOM_FRACTION)
+                || writableCount < Protocols.REPLICA_COUNT;
         return isNearlyFull && serverCount >= Protocols.REPLICA_COUNT ? headroomBytes / Protocols.REPLICA_COUNT : 0;
     }
 }

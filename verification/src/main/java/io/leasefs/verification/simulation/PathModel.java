@@ -75,7 +75,9 @@ final class PathModel {
 
     /** Adds or replaces an entry, and creates its missing ancestors. */
     void putEntry(String path, long entry) {
-        if (entry != DIRECTORY) { moveToTrash(path); }
+        if (entry != DIRECTORY) {
+            moveToTrash(path);
+        }
         entries.put(path, entry);
         if (getEntry(getParent(path)) == ABSENT) {
             putEntry(getParent(path), DIRECTORY);

@@ -140,29 +140,32 @@ final class TrashTest extends LifecycleFixture {
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(listTrash("/")).extracting(TrashEntryStatus::getPath).containsExactly("/tree");
-        assertThat(cluster.waitForResult(asyncClient.getClusterStatus()).getTrash().getEvictedEntryCount()).isOne();
+        assertThat(cluster.waitForResult(asyncClient.getClusterStatus())
+                        .getTrash()
+                        .getEvictedEntryCount())
+                .isOne();
     }
 
     @Test
     void givesUpOldestEntriesSoThatARecordingContinues() throws IOException {
-        limitDiskCapacity(cluster.getChunkServers(), 16 << 20);
-        for (int index = 10; index < 30; index++) {
+        limitDiskCapacity(cluster.getChunkServers(), 32 << 20);
+        for (int index = 10; index < 50; index++) {
             client.writeFile("/old/" + index, cluster.generateBytes(1 << 20));
             deletePath("/old/" + index);
+            cluster.runFor(Duration.ofSeconds(1));
         }
-        assertThat(listTrash("/")).hasSize(20);
+        assertThat(listTrash("/")).hasSize(40);
 
         SimulatedClient.BlockingWriter writer = client.createFile("/live");
-        for (int index = 0; index < 400; index++) {
-            writer.writeAndFlush(cluster.generateBytes(32 << 10));
-            cluster.runFor(Duration.ofMillis(200));
+        for (int index = 0; index < 450; index++) {
+            writer.writeAndFlush(cluster.generateBytes(64 << 10));
+            cluster.runFor(Duration.ofMillis(400));
         }
 
         assertThat(listTrash("/"))
                 .extracting(TrashEntryStatus::getPath)
                 .doesNotContain("/old/10")
-                .contains("/old/29");
-        
+                .contains("/old/49");
     }
 
     @Test
