@@ -73,6 +73,22 @@ run with little steal, so no gain in random reads is proven; their server CPU fe
 - **`io.threads=16`**: 13.5 and 12.7 GB/s against 10.9 and 12.0. The default stays 8, because each thread has its own
   connection to every server.
 
+## One stream on several threads
+
+One stream was bound by the client thread that receives and verifies it. `ReadBalancer` now sends a read through the
+idlest loop once its own has 1 MiB more pending. Only the transport moves. A second reader per loop was rejected,
+because each would list the chunks again and so depend on the leader.
+
+| GB/s, one 5 s run each on one cluster, in this order | 1 stream | 16 streams |
+|---|---|---|
+| before (twice) | 2.69, 2.79 | 11.8, 15.3 |
+| moved at a difference of 2 MB | 5.13 | 16.9 |
+| at 1 MB (kept) | 6.13 | 19.4 |
+| at 2 MB, with 32 MiB allocator chunks | 5.33 | 19.2 |
+| at 2 MB, with 16 loops | 4.83 | 19.4 |
+
+The servers were still compiling in the first runs, so no gain with 16 streams is shown. There all 16 cores are busy.
+
 ## Readers beside feeds
 
 500 feeds of 32 KiB/s with 50 followers, 10 s each, one run each on one cluster:
@@ -92,4 +108,3 @@ the hedge timeout of 50 ms.
   for one disk access. Flushes use another loop.
 - The log store writes with direct I/O, so the first read of each replica is cold, and so is every read of a follower.
 - A 4 KiB read transfers and checks a whole packet of up to 64 KiB.
-- One stream is received and checked on one client thread.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.math.LongMath;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.read.ReadBalancer;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Failures;
@@ -108,6 +109,7 @@ public final class AsyncClient {
         this.writeBudget = new MemoryBudget(config.clientBufferBytes());
         this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
         var writeSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
+        var readBalancer = new ReadBalancer(loops);
         var readSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
         for (ClientLoop loop : loops) {
             writerGroups.add(new WriterGroup(
@@ -119,7 +121,13 @@ public final class AsyncClient {
                     config.flushTimeout(),
                     () -> writerGroups.forEach(WriterGroup::startReclaiming)));
             readerGroups.add(new ReaderGroup(
-                    loop, metadata, readAheadBudget, readSuspects, config.operationTimeout(), config.readAheadBytes()));
+                    loop,
+                    metadata,
+                    readAheadBudget,
+                    readSuspects,
+                    readBalancer,
+                    config.operationTimeout(),
+                    config.readAheadBytes()));
         }
     }
 

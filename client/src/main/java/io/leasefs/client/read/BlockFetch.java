@@ -188,7 +188,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setAcceptsUnverified(true)
                     .setGrant(reader.getLayout().getGrant())
                     .setLength((int) (limitOffset - offset));
-            group.getLoop().getReadPool().readPackets(server.getAddress(), request, new ReadListener() {
+            group.getBalancer().readPackets(group.getLoop(), server.getAddress(), request, new ReadListener() {
                 @Override
                 public void onPackets(VerifiedPackets packets) {
                     if (!isFinished && offset == block.getEndOffset()) {

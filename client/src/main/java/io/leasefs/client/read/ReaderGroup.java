@@ -12,7 +12,7 @@ import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** What the readers of one loop share. The budget and the suspects are shared with the other loops too. */
+/** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
 public final class ReaderGroup {
     /** The longest chunk list that a reader requests, and the unit in which it pages through a file. */
     static final int CHUNK_PAGE_SIZE = 256;
@@ -21,6 +21,7 @@ public final class ReaderGroup {
     private final MetadataClient metadata;
     private final MemoryBudget readAheadBudget;
     private final SuspectList suspects;
+    private final ReadBalancer balancer;
     private final Duration operationTimeout;
     private final long readAheadBytes;
     private final AdaptiveTimeout hedgeTimeout;
@@ -30,12 +31,14 @@ public final class ReaderGroup {
             MetadataClient metadata,
             MemoryBudget readAheadBudget,
             SuspectList suspects,
+            ReadBalancer balancer,
             Duration operationTimeout,
             long readAheadBytes) {
         this.loop = loop;
         this.metadata = metadata;
         this.readAheadBudget = readAheadBudget;
         this.suspects = suspects;
+        this.balancer = balancer;
         this.operationTimeout = operationTimeout;
         this.readAheadBytes = readAheadBytes;
         this.hedgeTimeout = new AdaptiveTimeout(Duration.ofMillis(50));
@@ -47,6 +50,7 @@ public final class ReaderGroup {
         this.metadata = parent.metadata.withToken(token);
         this.readAheadBudget = parent.readAheadBudget;
         this.suspects = parent.suspects;
+        this.balancer = parent.balancer;
         this.operationTimeout = parent.operationTimeout;
         this.readAheadBytes = parent.readAheadBytes;
         this.hedgeTimeout = parent.hedgeTimeout;
@@ -107,6 +111,10 @@ public final class ReaderGroup {
 
     MemoryBudget getReadAheadBudget() {
         return readAheadBudget;
+    }
+
+    ReadBalancer getBalancer() {
+        return balancer;
     }
 
     SuspectList getSuspects() {

@@ -13,16 +13,20 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
+import io.leasefs.verification.simulation.SimulatedHost;
 import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -48,6 +52,38 @@ class ReaderTest extends SimulatedClientFixture {
                 .isEqualTo(3);
         assertThat(cluster.waitForResult(reader.read(length, ByteBuffer.allocate(10))))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void usesOtherLoopsOnlyForBacklogOfReads() throws IOException {
+        int length = 64 * CHUNK_BYTES;
+        writerClient.writeFile(PATH, generateBytes(0, length));
+        Set<Long> connectionIds = new HashSet<>();
+        Set<SimulatedHost> servers = new HashSet<>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof ReadRequest) {
+                connectionIds.add(envelope.connectionId());
+                servers.add(envelope.destination());
+            }
+        });
+        AsyncReader reader = cluster.waitForResult(client.openFile(PATH));
+
+        for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+            assertRange(reader, offset, 5000);
+        }
+        assertThat(connectionIds).hasSameSizeAs(servers);
+
+        List<ByteBuffer> targets = new ArrayList<>();
+        List<CompletableFuture<Integer>> reads = new ArrayList<>();
+        for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+            targets.add(ByteBuffer.allocate(CHUNK_BYTES));
+            reads.add(reader.read(offset, targets.getLast()));
+        }
+        for (int index = 0; index < reads.size(); index++) {
+            cluster.waitForResult(reads.get(index));
+            assertThat(targets.get(index).array()).isEqualTo(generateBytes((long) index * CHUNK_BYTES, CHUNK_BYTES));
+        }
+        assertThat(connectionIds).hasSizeGreaterThan(servers.size());
     }
 
     @Test
