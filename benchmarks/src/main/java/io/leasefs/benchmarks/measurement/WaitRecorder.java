@@ -15,7 +15,8 @@ import org.HdrHistogram.Histogram;
  * Collects flush waits from all threads. Times are nanoseconds since the end of the warm-up.
  *
  * <p>The period of a fault lasts from its start to the start of the next. A flush counts for every period that its
- * wait overlaps, so that a flush which was already in flight when the fault began is included.
+ * wait overlaps, so that a flush which was already in flight when the fault began is included. A period that ends
+ * before the flush completes is charged the wait until its end, because the next fault may have caused the rest.
  */
 public final class WaitRecorder {
     private static final long BEFORE_FAULTS = Long.MIN_VALUE;
@@ -40,8 +41,11 @@ public final class WaitRecorder {
         total.recordValue(waitMicros);
         periodsByStartNanos
                 .subMap(periodsByStartNanos.floorKey(dueNanos), true, completeNanos, true)
-                .values()
-                .forEach(period -> period.recordValue(waitMicros));
+                .forEach((startNanos, period) -> {
+                    Long nextStartNanos = periodsByStartNanos.higherKey(startNanos);
+                    long endNanos = nextStartNanos == null ? completeNanos : Math.min(completeNanos, nextStartNanos);
+                    period.recordValue((endNanos - dueNanos) / 1000);
+                });
         intervalsByIndex
                 .computeIfAbsent(dueNanos / intervalNanos, _ -> new Histogram(2))
                 .recordValue(waitMicros);

@@ -25,7 +25,7 @@ class WaitRecorderTest {
         assertThat(recorder.summarizeFault(SECOND_FAULT)).isEqualTo(new WaitSummary(1, 1, 1, 1, 1));
 
         recordFlush(1900, 2100);
-        assertThat(recorder.summarizeFault(FIRST_FAULT).maxMillis()).isBetween(200.0, 201.0);
+        assertThat(recorder.summarizeFault(FIRST_FAULT).maxMillis()).isBetween(100.0, 101.0);
         assertThat(recorder.summarizeFault(SECOND_FAULT).maxMillis()).isBetween(200.0, 201.0);
     }
 
