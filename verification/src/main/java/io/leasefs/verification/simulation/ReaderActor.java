@@ -33,7 +33,7 @@ final class ReaderActor extends Actor {
                             "open of " + path + " as file " + reader.getFileId(),
                             version -> version.paths().getEntry(path) == reader.getFileId());
                     workload.getFiles().recordLength(reader.getFileId(), startNanos, reader.getLength());
-                    new Reading(reader).runStep();
+                    new Reading(reader, versionIndex).runStep();
                 },
                 code -> {
                     checker.checkFailedRead(versionIndex, path, code);
@@ -45,9 +45,11 @@ final class ReaderActor extends Actor {
         private final AsyncReader reader;
         private final long fileId;
         private final String subject;
+        private final int openVersionIndex;
         private long remainingStepCount = scheduler.drawLogUniform(1, 60);
 
-        Reading(AsyncReader reader) {
+        Reading(AsyncReader reader, int openVersionIndex) {
+            this.openVersionIndex = openVersionIndex;
             this.reader = reader;
             fileId = reader.getFileId();
             subject = "file " + fileId;
@@ -168,13 +170,21 @@ final class ReaderActor extends Actor {
 
         private void handleFailure(ErrorCode code) {
             checkInvariant(
-                    !NamespaceChecker.NAMESPACE_ERRORS.contains(code)
-                            || !workload.getModel().getPaths().containsFile(fileId),
+                    !NamespaceChecker.NAMESPACE_ERRORS.contains(code) || wasFileDeleted(),
                     NamespaceChecker.NAME,
                     "a reader got %s, but %s exists",
                     code,
                     subject);
             endReading();
+        }
+
+        /** The file may have been restored since. */
+        private boolean wasFileDeleted() {
+            return workload.getModel().getVersions().stream()
+                    .skip(openVersionIndex)
+                    .map(version -> version.paths().containsFile(fileId))
+                    .dropWhile(exists -> !exists)
+                    .anyMatch(exists -> !exists);
         }
 
         private void endReading() {
