@@ -1,7 +1,9 @@
 package io.leasefs.metadata;
 
 import com.google.common.io.Closer;
+import io.leasefs.metadata.backup.BackupFile;
 import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
 import io.leasefs.metadata.raft.RaftEditLog;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -9,6 +11,7 @@ import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +35,17 @@ public final class MetadataNode implements AutoCloseable {
     /** Formats an empty or missing data directory. Has no effect on a formatted directory of this cluster. */
     public static void formatStorage(MetadataNodeConfig config) throws IOException {
         MetadataDirectory.formatDirectory(config.dataDirectory(), config.clusterId());
+    }
+
+    /** Fills an empty or missing data directory from {@code backupFile}, as the only member of a new group. */
+    public static void restoreBackup(MetadataNodeConfig config, Path backupFile) throws IOException {
+        BackupFile.verifyBackup(backupFile, config.clusterId());
+        try (var network = new SocketNetwork(config.clusterId())) {
+            GroupRestore.restoreGroup(
+                    config,
+                    network::createControlChannel,
+                    output -> BackupFile.copyImage(backupFile, config.clusterId(), output));
+        }
     }
 
     /** Starts the server. Refuses a data directory that is unformatted, in use, or belongs to another cluster. */

@@ -1,6 +1,7 @@
 package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.backup.BackupService;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.log.EditLog;
@@ -19,6 +20,7 @@ import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -40,6 +42,7 @@ public final class MetadataServer implements LogStateMachine {
     private final Network network;
     private final EditLog editLog;
     private final MetadataSettings settings;
+    private final BackupService backups;
     private MetadataState state = MetadataState.createEmpty();
     private @Nullable StorageManager storage;
     private @Nullable Leader leader;
@@ -52,6 +55,7 @@ public final class MetadataServer implements LogStateMachine {
         this.network = network;
         this.editLog = editLog;
         this.settings = settings;
+        backups = new BackupService(loop, workerPool);
     }
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
@@ -119,6 +123,7 @@ public final class MetadataServer implements LogStateMachine {
     private StorageManager getStorage() {
         if (storage == null) {
             storage = new StorageManager(loop, workerPool, settings, state);
+            storage.announceMembership(editLog::getMembership);
         }
         return storage;
     }
@@ -131,13 +136,32 @@ public final class MetadataServer implements LogStateMachine {
         } else if (request.getAdmin().hasOverrideVoteGate()) {
             editLog.overrideVoteGate();
             callback.accept(Responses.SUCCESS);
+        } else if (request.getAdmin().getReadBackup().getOffset() != 0) {
+            backups.readPart(request.getAdmin().getReadBackup(), callback);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
+        } else if (request.getAdmin().hasReadBackup()) {
+            startBackup(leader, request.getAdmin().getReadBackup(), callback);
+        } else if (request.getAdmin().hasTransferLeadershipAddress()) {
+            editLog.transferLeadership(request.getAdmin().getTransferLeadershipAddress(), callback);
+        } else if (request.getAdmin().hasSetMembers()) {
+            editLog.setMembers(request.getAdmin().getSetMembers().getAddressesList(), callback);
         } else if (isGrowth(request) && editLog.isOutOfSpace()) {
             callback.accept(Responses.LOG_DISK_FULL);
         } else {
             leader.handleRequest(request, callback);
         }
+    }
+
+    private void startBackup(Leader currentLeader, ReadBackup request, Consumer<MetadataResponse> callback) {
+        currentLeader.awaitReadBarrier(isConfirmed -> {
+            if (isConfirmed) {
+                StateSnapshot snapshot = state.takeBackupSnapshot();
+                backups.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
+            } else {
+                callback.accept(Responses.NOT_LEADER);
+            }
+        });
     }
 
     private static boolean isGrowth(MetadataRequest request) {

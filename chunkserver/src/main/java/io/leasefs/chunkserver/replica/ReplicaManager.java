@@ -94,6 +94,11 @@ public final class ReplicaManager {
     public CompletableFuture<FenceResult> fenceReplica(FenceReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
+            if (command.getPipelineId() == 0
+                    && table.findReplica(chunkId) instanceof SealedReplica sealed
+                    && sealed.getVersion() == command.getVersion()) {
+                return describeSealedReplica(sealed, describeFence(chunkId, command));
+            }
             OpenReplica replica = findFenceTarget(chunkId, command);
             if (replica == null) {
                 return completedFuture(describeFence(chunkId, command));
@@ -247,6 +252,24 @@ public final class ReplicaManager {
                     .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion());
         }
         return result.build();
+    }
+
+    /** A sealed replica holds every committed packet of its extent, as a continuous one does. */
+    private CompletableFuture<FenceResult> describeSealedReplica(SealedReplica replica, FenceResult absentResult) {
+        return DiskTasks.submitTask(
+                        volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
+                        loop,
+                        () -> SealedProgress.readProgress(replica))
+                .thenApply(progress -> absentResult.toBuilder()
+                        .setIsPresent(true)
+                        .setIsContinuous(true)
+                        .setIsVersionDurable(true)
+                        .setDurable(progress)
+                        .build())
+                .exceptionally(error -> {
+                    recordError(replica, DiskTasks.unwrapIoException(error));
+                    return absentResult;
+                });
     }
 
     /** An unreadable replica is dropped, because its length is unknown. Its file stays until the next start. */

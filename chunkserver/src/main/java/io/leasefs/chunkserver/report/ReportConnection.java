@@ -121,6 +121,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
             startReport();
         }
         unansweredHeartbeatCount = 0;
+        if (command.hasMembership()) {
+            service.updateMembership(command.getMembership());
+        }
         if (command.hasTerm()) {
             service.commandProcessor.processCommand(this, command);
         }
@@ -231,7 +234,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
                 .build());
     }
 
-    private void close(String reason) {
+    void close(String reason) {
         if (!isClosed) {
             isClosed = true;
             connection.close();

@@ -3,15 +3,18 @@ package io.leasefs.chunkserver.report;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.LeaseId;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +35,9 @@ public final class ReportService {
 
     private final PipelineService pipelineService;
     private final ServerHello identity;
-    private final List<MetadataPeer> peers = new ArrayList<>();
+    private final Map<String, MetadataPeer> peersByAddress = new LinkedHashMap<>();
+    private List<String> configuredAddresses = List.of();
+    private Membership membership = Membership.getDefaultInstance();
 
     /** @param identity the hello message without its usage */
     public ReportService(
@@ -55,10 +60,32 @@ public final class ReportService {
     }
 
     public void start(List<String> metadataAddresses) {
-        metadataAddresses.forEach(address -> peers.add(new MetadataPeer(address)));
-        peers.forEach(MetadataPeer::connect);
+        configuredAddresses = metadataAddresses;
+        metadataAddresses.forEach(this::addPeer);
         table.addChangeListener(chunkId -> forEachConnection(connection -> connection.queueChange(chunkId)));
         sendHeartbeats();
+    }
+
+    /** Follows the latest membership. The configured addresses are kept, because a restored group starts there. */
+    void updateMembership(Membership announcedMembership) {
+        if (Memberships.ORDER.compare(announcedMembership, membership) <= 0) {
+            return;
+        }
+        membership = announcedMembership;
+        List<String> members = Memberships.listAddresses(membership);
+        members.forEach(this::addPeer);
+        for (MetadataPeer peer : List.copyOf(peersByAddress.values())) {
+            if (!members.contains(peer.address) && !configuredAddresses.contains(peer.address)) {
+                peer.removePeer();
+            }
+        }
+    }
+
+    private void addPeer(String address) {
+        var peer = new MetadataPeer(address);
+        if (peersByAddress.putIfAbsent(address, peer) == null) {
+            peer.connect();
+        }
     }
 
     ServerHello describeServer() {
@@ -80,7 +107,7 @@ public final class ReportService {
     }
 
     private void forEachConnection(Consumer<ReportConnection> action) {
-        for (MetadataPeer peer : peers) {
+        for (MetadataPeer peer : peersByAddress.values()) {
             if (peer.connection != null) {
                 action.accept(peer.connection);
             }
@@ -100,7 +127,16 @@ public final class ReportService {
         }
 
         void connect() {
-            connection = new ReportConnection(ReportService.this, address, this::scheduleReconnect);
+            if (equals(peersByAddress.get(address))) {
+                connection = new ReportConnection(ReportService.this, address, this::scheduleReconnect);
+            }
+        }
+
+        void removePeer() {
+            peersByAddress.remove(address);
+            if (connection != null) {
+                connection.close("it is no longer a member");
+            }
         }
 
         private void scheduleReconnect(String reason) {

@@ -1,25 +1,26 @@
 package io.leasefs.cli.admin;
 
-import io.leasefs.cli.common.Subcommand;
-import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.FilePath;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.protocol.wire.MetadataResponse;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "admin",
-        description = "Show the cluster's state, and decide the cases in which it waits for an operator.",
+        description = "Show the cluster's state, maintain it, and decide the cases in which it waits for an operator.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             AdminStatusCommand.class,
+            WaitUntilSafeCommand.class,
+            TransferLeadershipCommand.class,
+            SetMembersCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            AdminCommand.ResumeExpiryCommand.class,
+            RebalanceCommand.class,
             AdminCommand.DecommissionCommand.class,
             AdminCommand.RecommissionCommand.class,
             AdminCommand.RemoveServerCommand.class,
@@ -31,29 +32,25 @@ import picocli.CommandLine.Parameters;
         })
 public final class AdminCommand {
     /** Sends one request, once: a retry could apply the decision to a state that the operator has not seen. */
-    abstract static class DecisionCommand extends Subcommand {
-        private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+    abstract static class DecisionCommand extends ConnectedCommand {
 
         abstract AdminRequest.Builder createRequest();
 
-        String selectServer(MetadataProbe probe, List<String> addresses) throws IOException {
-            return probe.waitForLeader(addresses, MetadataProbe.ELECTION_TIMEOUT)
-                    .getServer()
-                    .getAddress();
+        String selectServer(AdminConnection connection) throws IOException {
+            return connection.waitForLeaderAddress();
         }
 
         @Override
-        protected final void runCommand() throws IOException {
-            ClientConfig config = loadClientConfig();
-            var request = MetadataRequest.newBuilder().setAdmin(createRequest()).build();
-            try (var probe = new MetadataProbe(config.clusterId())) {
-                String address = selectServer(probe, config.metadataAddresses());
-                MetadataResponse response =
-                        probe.sendRequest(address, request, RESPONSE_TIMEOUT).join();
-                if (response.hasFailure()) {
-                    throw LeaseFsException.fromFailure(response.getFailure());
-                }
-            }
+        final void runWithConnection(AdminConnection connection) throws IOException {
+            connection.sendCommand(selectServer(connection), createRequest());
+        }
+    }
+
+    @Command(name = "resume-expiry", description = "Let retention and the trash delete files again after a restore.")
+    static final class ResumeExpiryCommand extends DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setResumeExpiry(Empty.getDefaultInstance());
         }
     }
 
@@ -150,7 +147,9 @@ public final class AdminCommand {
         }
 
         @Override
-        String selectServer(MetadataProbe probe, List<String> addresses) {
+        String selectServer(AdminConnection connection) {
+            Set<String> addresses =
+                    connection.surveyServers().responsesByAddress().keySet();
             if (!addresses.contains(address)) {
                 throw createUsageError(
                         "ADDRESS %s is not one of the metadata servers %s".formatted(address, addresses));

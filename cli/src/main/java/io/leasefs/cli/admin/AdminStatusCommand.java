@@ -6,8 +6,6 @@ import com.google.common.collect.ImmutableMap;
 import io.leasefs.cli.admin.StatusSurvey.ServerAlert;
 import io.leasefs.cli.common.ByteCounts;
 import io.leasefs.cli.common.StandardOutput;
-import io.leasefs.cli.common.Subcommand;
-import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -25,17 +23,13 @@ import picocli.CommandLine.Option;
         name = "status",
         description = "Show the servers, the counters, and each alert with its cause and remedy. It needs no leader,"
                 + " and fails only if no metadata server answers.")
-final class AdminStatusCommand extends Subcommand {
+final class AdminStatusCommand extends ConnectedCommand {
     @Option(names = "--json", description = "Print one JSON object.")
     boolean isJson;
 
     @Override
-    protected void runCommand() throws IOException {
-        ClientConfig config = loadClientConfig();
-        StatusSurvey survey;
-        try (var probe = new MetadataProbe(config.clusterId())) {
-            survey = probe.surveyServers(config.metadataAddresses());
-        }
+    void runWithConnection(AdminConnection connection) throws IOException {
+        StatusSurvey survey = connection.surveyServers();
         if (survey.getStatuses().isEmpty()) {
             throw new IOException("no metadata server answered" + survey.describeProblems());
         }
@@ -192,6 +186,7 @@ final class AdminStatusCommand extends Subcommand {
                 .put("started_recovery_count", storage.getStartedRecoveryCount())
                 .put("issued_copy_count", storage.getIssuedCopyCount())
                 .put("issued_delete_count", storage.getIssuedDeleteCount())
+                .put("moved_replica_count", storage.getMovedReplicaCount())
                 .buildOrThrow();
     }
 }

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Sends single requests to chosen metadata servers. Unlike a client, it needs no leader and never retries. */
 public final class MetadataProbe implements AutoCloseable {
@@ -65,9 +66,13 @@ public final class MetadataProbe implements AutoCloseable {
 
     /** Returns the leader's status, after waiting up to {@code timeout} for an election. */
     public ClusterStatus waitForLeader(List<String> addresses, Duration timeout) throws IOException {
+        return waitForLeader(() -> surveyServers(addresses), timeout);
+    }
+
+    static ClusterStatus waitForLeader(Supplier<StatusSurvey> surveyor, Duration timeout) throws IOException {
         var deadline = new Deadline(timeout);
         while (true) {
-            StatusSurvey survey = surveyServers(addresses);
+            StatusSurvey survey = surveyor.get();
             Optional<ClusterStatus> status = survey.findLeaderStatus();
             if (status.isPresent()) {
                 return status.get();

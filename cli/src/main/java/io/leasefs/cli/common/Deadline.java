@@ -11,9 +11,15 @@ public final class Deadline {
 
     private final long startNanos = System.nanoTime();
     private final Duration timeout;
+    private final Duration pollInterval;
 
     public Deadline(Duration timeout) {
+        this(timeout, POLL_INTERVAL);
+    }
+
+    public Deadline(Duration timeout, Duration pollInterval) {
         this.timeout = timeout;
+        this.pollInterval = pollInterval;
     }
 
     public boolean hasExpired() {
@@ -25,12 +31,16 @@ public final class Deadline {
         if (hasExpired()) {
             throw new IOException("timed out after %s: %s".formatted(Units.formatDuration(timeout), problem));
         }
-        sleepPollInterval();
+        sleepFor(pollInterval);
     }
 
     public static void sleepPollInterval() throws InterruptedIOException {
+        sleepFor(POLL_INTERVAL);
+    }
+
+    private static void sleepFor(Duration duration) throws InterruptedIOException {
         try {
-            Thread.sleep(POLL_INTERVAL);
+            Thread.sleep(duration);
         } catch (InterruptedException error) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while polling");

@@ -2,11 +2,13 @@ package io.leasefs.client.metadata;
 
 import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,6 +47,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final Map<String, MetadataPeer> peers = new LinkedHashMap<>();
     private final Set<MetadataCall> calls = new LinkedHashSet<>();
     private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
+    private final List<String> configuredAddresses;
+    private Membership membership = Membership.getDefaultInstance();
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
     private long lastCallId;
@@ -55,7 +59,12 @@ final class LeaderChannel implements MetadataPeer.Listener {
         this.loop = loop;
         this.network = network;
         this.clock = new CappedStopwatch(loop, TICK_NANOS);
-        addresses.forEach(address -> peers.put(address, new MetadataPeer(loop, network, address, this)));
+        configuredAddresses = addresses;
+        addresses.forEach(this::addPeer);
+    }
+
+    private MetadataPeer addPeer(String address) {
+        return peers.computeIfAbsent(address, key -> new MetadataPeer(loop, network, key, this));
     }
 
     /** Completes the call with the leader's response, which may hold a failure, or fails it. */
@@ -148,6 +157,26 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
     }
 
+    /** Keeps the configured servers, the latest members, and a removed leader until it has stepped down. */
+    @Override
+    public void onMembership(Membership announcedMembership) {
+        if (Memberships.ORDER.compare(announcedMembership, membership) <= 0) {
+            return;
+        }
+        membership = announcedMembership;
+        List<String> members = Memberships.listAddresses(membership);
+        members.forEach(this::addPeer);
+        peers.entrySet().removeIf(entry -> {
+            boolean isObsolete = !members.contains(entry.getKey())
+                    && !configuredAddresses.contains(entry.getKey())
+                    && !entry.getValue().equals(leader);
+            if (isObsolete) {
+                entry.getValue().disconnect();
+            }
+            return isObsolete;
+        });
+    }
+
     /** One wrong address must not fail calls that the other servers would serve, so those get time to respond. */
     private void failRejectedCalls() {
         boolean haveAllFailed = peers.values().stream().allMatch(MetadataPeer::hasFailed);
@@ -167,9 +196,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             forgetLeader();
         }
         if (!leaderAddress.isEmpty() && !peers.containsKey(leaderAddress) && peers.size() < MAX_PEER_COUNT) {
-            var newPeer = new MetadataPeer(loop, network, leaderAddress, this);
-            peers.put(leaderAddress, newPeer);
-            newPeer.sendPing(++lastCallId, clock.getElapsedNanos());
+            addPeer(leaderAddress).sendPing(++lastCallId, clock.getElapsedNanos());
         }
     }
 

@@ -9,6 +9,7 @@ import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
@@ -26,6 +27,8 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         void onCallResponse(MetadataPeer peer, MetadataResponse response);
 
         void onDisconnect(MetadataPeer peer);
+
+        void onMembership(Membership membership);
     }
 
     private final EventLoop loop;
@@ -108,6 +111,9 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         connectionFailure = null;
         hasResponded = true;
         hasNewResponse = true;
+        if (response.hasMembership()) {
+            listener.onMembership(response.getMembership());
+        }
         ErrorCode code = response.getFailure().getCode();
         if (code == ErrorCode.NOT_LEADER || code == ErrorCode.UNAVAILABLE) {
             lastRefusal = response.getFailure().getMessage();

@@ -34,6 +34,7 @@ public final class LifecycleManager {
     private static final int MEASUREMENT_STEPS_PER_TICK = 2048;
 
     private final LeaderContext context;
+    private final MetadataState state;
     private final Namespace namespace;
     private final Retention retention;
     private final TrashSettings settings;
@@ -51,6 +52,7 @@ public final class LifecycleManager {
             ExpiryClock clock,
             LongSupplier shortageBytesSupplier) {
         this.context = context;
+        this.state = state;
         this.namespace = state.getNamespace();
         this.retention = state.getRetention();
         this.settings = settings;
@@ -61,8 +63,10 @@ public final class LifecycleManager {
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */
     public void runPeriodicDuties() {
-        purgeEntries();
-        expireFiles();
+        if (!state.getMaintenance().getIsExpirySuspended()) {
+            purgeEntries();
+            expireFiles();
+        }
         measureEntry();
     }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.FormatMethod;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -23,11 +24,14 @@ import io.leasefs.protocol.wire.SealChunks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 
 /** The life cycle of a file: lease grants, chunks, seals, close, revocation and the end of a recovery. */
 public final class FileEditor {
     /** Bounds the extent array of one file, and its record in an image. */
     public static final int MAX_CHUNKS_PER_FILE = 1 << 24;
+
+    private static final String UNPUBLISHED_DIRECTORY_PREFIX = "/unpublished-";
 
     private final Namespace namespace;
     private final IdAllocator idAllocator;
@@ -121,7 +125,7 @@ public final class FileEditor {
     void sealChunks(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
         FileInode file = getOwnFile(sessionId, request.getLease());
         var openChunks = new ArrayList<>(file.getOpenChunks());
-        SealedExtents extents = applySeals(file, request.getSealsList(), openChunks, false);
+        SealedExtents extents = applySeals(file, request.getSealsList(), openChunks, false, Map.of());
         long openCapacityBytes = openChunks.size() * MetadataSettings.MAX_CHUNK_SIZE_BYTES;
         checkEdit(
                 request.getFlushPoint() >= 0 && request.getFlushPoint() <= extents.getLength() + openCapacityBytes,
@@ -136,7 +140,8 @@ public final class FileEditor {
 
     void closeFile(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
         FileInode file = getOwnFile(sessionId, request.getLease());
-        SealedExtents extents = applySeals(file, request.getSealsList(), new ArrayList<>(file.getOpenChunks()), true);
+        SealedExtents extents =
+                applySeals(file, request.getSealsList(), new ArrayList<>(file.getOpenChunks()), true, Map.of());
         long length = request.getFlushPoint();
         checkEdit(
                 length == extents.getLength() && length >= file.flushPoint(),
@@ -191,13 +196,56 @@ public final class FileEditor {
         }
     }
 
+    /**
+     * Puts an open file into recovery at the first epoch of a new generation. The lost log may have published an
+     * unnamed file, so it is kept under {@link #UNPUBLISHED_DIRECTORY_PREFIX}.
+     */
+    void restartRecovery(long fileId, long timeMillis) {
+        FileInode file = requireNonNull(namespace.findFile(fileId));
+        Lease lease = getLease(file);
+        file = startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+        if (lease.publication() != null) {
+            String path = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration() + "/" + fileId;
+            try {
+                namespace.linkFile(
+                        file,
+                        CreateFile.newBuilder()
+                                .setPath(path)
+                                .setCreateParents(true)
+                                .build(),
+                        timeMillis);
+            } catch (LeaseFsException _) {
+                namespace.removeFile(file);
+            }
+        }
+    }
+
+    /** The skipped chunks are empty. An epoch of this generation keeps their replicas unknown instead of stale. */
+    void skipChunks(SkipChunks request) {
+        FileInode file = namespace.findFile(request.getFileId());
+        int chunkCount = request.getChunkCount();
+        if (file == null || chunkCount <= file.chunkCount() || chunkCount > MAX_CHUNKS_PER_FILE) {
+            return;
+        }
+        if (file.isRecovering()) {
+            namespace.putFile(file.withLease(file.epoch(), chunkCount, file.lease()));
+        } else if (!file.isOpen()) {
+            namespace.putFile(file.withLease(idAllocator.getEpochAfter(file.epoch()), chunkCount, null));
+        }
+    }
+
     void finishRecovery(FinishRecovery request, long timeMillis) throws LeaseFsException {
         FileInode file = namespace.findFile(request.getFileId());
         if (file == null || !file.isRecovering() || file.epoch() != request.getEpoch()) {
             throw LeaseFsException.create(
                     LEASE_LOST, "file %d is not in recovery at epoch %d", request.getFileId(), request.getEpoch());
         }
-        SealedExtents extents = applySeals(file, request.getSealsList(), new ArrayList<>(file.getOpenChunks()), true);
+        SealedExtents extents = applySeals(
+                file,
+                request.getSealsList(),
+                new ArrayList<>(file.getOpenChunks()),
+                true,
+                request.getVersionsByChunkIndexMap());
         long length = request.getLength();
         long minLength = request.getAcceptsLoss() ? 0 : file.flushPoint();
         checkEdit(
@@ -232,7 +280,12 @@ public final class FileEditor {
      * @param isFinal whether the chunks without a seal become empty, so that a later nonempty seal may skip them
      */
     private static SealedExtents applySeals(
-            FileInode file, List<ChunkSeal> seals, List<AddChunk> openChunks, boolean isFinal) throws LeaseFsException {
+            FileInode file,
+            List<ChunkSeal> seals,
+            List<AddChunk> openChunks,
+            boolean isFinal,
+            Map<Integer, Long> versionsByChunkIndex)
+            throws LeaseFsException {
         SealedExtents extents = file.extents();
         int previousIndex = -1;
         for (ChunkSeal seal : seals) {
@@ -258,7 +311,8 @@ public final class FileEditor {
                     seal.getEndOffset(),
                     chunkIndex,
                     extents.getLength());
-            extents = extents.appendChunk(chunkIndex, seal.getEndOffset(), file.epoch());
+            extents = extents.appendChunk(
+                    chunkIndex, seal.getEndOffset(), versionsByChunkIndex.getOrDefault(chunkIndex, file.epoch()));
         }
         return extents;
     }

@@ -71,7 +71,7 @@ public record FileInode(
                 lease);
     }
 
-    FileInode withLease(long epoch, int chunkCount, Lease lease) {
+    FileInode withLease(long epoch, int chunkCount, @Nullable Lease lease) {
         return new FileInode(
                 id,
                 parentId,

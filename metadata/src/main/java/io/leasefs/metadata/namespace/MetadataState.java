@@ -9,6 +9,7 @@ import io.leasefs.metadata.wire.IdCounters;
 import io.leasefs.metadata.wire.ImageBlock;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.DeletionCause;
@@ -43,11 +44,13 @@ public final class MetadataState {
     private final Retention retention;
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
+    private Maintenance maintenance;
 
     /** Starts to load an image. {@link #loadBlock} and {@link #finishLoading} complete the state. */
     public MetadataState(ImageHeader header) {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
+        maintenance = header.getMaintenance();
         idAllocator = new IdAllocator(header.getIdCounters());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
@@ -84,8 +87,21 @@ public final class MetadataState {
     }
 
     public StateSnapshot takeSnapshot() {
+        return takeSnapshot(maintenance);
+    }
+
+    /** Returns a snapshot that, once it is loaded, is not served before the generation has been raised. */
+    public StateSnapshot takeBackupSnapshot() {
+        return takeSnapshot(Maintenance.newBuilder()
+                .setNeedsGeneration(true)
+                .setIsExpirySuspended(true)
+                .build());
+    }
+
+    private StateSnapshot takeSnapshot(Maintenance storedMaintenance) {
         ImageHeader header = ImageHeader.newBuilder()
                 .setAppliedIndex(appliedIndex)
+                .setMaintenance(storedMaintenance)
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
@@ -134,6 +150,10 @@ public final class MetadataState {
 
     public ChunkServerTable getChunkServers() {
         return chunkServers;
+    }
+
+    public Maintenance getMaintenance() {
+        return maintenance;
     }
 
     public IdAllocator getIdAllocator() {
@@ -195,13 +215,14 @@ public final class MetadataState {
             case SET_DECOMMISSION -> chunkServers.setDecommission(edit.getSetDecommission());
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
             case REMOVE_STORAGE_ID -> chunkServers.removeServer(edit.getRemoveStorageId());
-            case RAISE_GENERATION -> {
-                if (idAllocator.raiseGeneration(edit.getRaiseGeneration())) {
-                    for (long sessionId : sessions.listSessionIds()) {
-                        endSession(sessionId);
-                    }
-                }
-            }
+            case RAISE_GENERATION -> raiseGeneration(edit.getRaiseGeneration(), timeMillis);
+            case REBALANCE_BYTES_PER_SECOND ->
+                maintenance = maintenance.toBuilder()
+                        .setRebalanceBytesPerSecond(edit.getRebalanceBytesPerSecond())
+                        .build();
+            case RESUME_EXPIRY ->
+                maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
+            case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
         }
@@ -261,6 +282,22 @@ public final class MetadataState {
             for (long sessionId : sessions.listOwnedSessionIds(secretHash)) {
                 endSession(sessionId);
             }
+        }
+    }
+
+    private void raiseGeneration(int generation, long timeMillis) {
+        if (!idAllocator.raiseGeneration(generation)) {
+            return;
+        }
+        maintenance = Maintenance.newBuilder().setIsExpirySuspended(true).build();
+        for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {
+            fileEditor.restartRecovery(fileId, timeMillis);
+        }
+        for (long sessionId : sessions.listSessionIds()) {
+            for (long fileId : openFiles.listFileIds(sessionId)) {
+                fileEditor.restartRecovery(fileId, timeMillis);
+            }
+            endSession(sessionId);
         }
     }
 

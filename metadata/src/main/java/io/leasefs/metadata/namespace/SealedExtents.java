@@ -65,6 +65,11 @@ public final class SealedExtents {
         return lowRun == 0 ? 0 : versionRuns[2 * lowRun - 1];
     }
 
+    /** Returns the version of all nonempty chunks, or 0 if they differ or there is none. */
+    public long getUniformVersion() {
+        return versionRuns.length == 2 ? versionRuns[1] : 0;
+    }
+
     /** Returns the index of the chunk that contains {@code offset}, or {@link #getCount} if none does. */
     public int findChunk(long offset) {
         int lowIndex = 0;

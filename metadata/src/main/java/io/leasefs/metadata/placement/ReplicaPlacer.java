@@ -67,10 +67,19 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
         });
     }
 
-    /** Returns the holder in the most crowded failure domain, and among those the one with the least space. */
-    public static <C extends PlacementCandidate> C selectSurplusHolder(List<C> holders) {
+    /** Returns whether a copy to {@code target} makes {@code source} the surplus holder, so no domain is given up. */
+    public static <C extends PlacementCandidate> boolean allowsMove(List<C> holders, C source, C target) {
+        List<C> nextHolders = new ArrayList<>(holders);
+        nextHolders.add(target);
+        return !holders.contains(target)
+                && selectSurplusHolder(nextHolders, source).equals(source);
+    }
+
+    /** Returns a holder in the most crowded failure domain: {@code moveSource}, or else the one with the least space. */
+    public static <C extends PlacementCandidate> C selectSurplusHolder(List<C> holders, @Nullable C moveSource) {
         return holders.stream()
                 .min(Comparator.<C>comparingInt(holder -> -countInDomain(holders, holder))
+                        .thenComparing(holder -> !holder.equals(moveSource))
                         .thenComparingDouble(PlacementCandidate::getAvailableFraction))
                 .orElseThrow();
     }

@@ -16,14 +16,14 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** File operations whose effect survives a power loss once they return. */
-final class DurableFiles {
+public final class DurableFiles {
     static final String TEMPORARY_SUFFIX = ".tmp";
     private static final int MAX_CHECKSUMMED_FILE_BYTES = 1 << 16;
 
     private DurableFiles() {}
 
     /** Syncs a file or a directory. */
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
         }
@@ -33,7 +33,7 @@ final class DurableFiles {
         syncPath(path.toAbsolutePath().resolveSibling("."));
     }
 
-    static void renamePath(Path source, Path target) throws IOException {
+    public static void renamePath(Path source, Path target) throws IOException {
         Files.move(source, target, ATOMIC_MOVE);
         syncParent(target);
     }

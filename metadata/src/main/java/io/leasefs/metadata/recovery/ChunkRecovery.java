@@ -44,6 +44,10 @@ final class ChunkRecovery {
         chunk.getMemberStorageIdsList().forEach(storageId -> members.add(new Member(storageId)));
     }
 
+    long getVersion() {
+        return epoch;
+    }
+
     int getChunkIndex() {
         return chunkId.chunkIndex();
     }

@@ -13,10 +13,12 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.FenceResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class FileRecovery {
     private final LeaderScope scope;
     private final FileInode file;
     private final long startNanos;
+    private final boolean isRestored;
     private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
     private @Nullable RecoveryDecision decision;
     private boolean acceptsLoss;
@@ -46,9 +49,7 @@ final class FileRecovery {
         this.scope = scope;
         this.file = file;
         startNanos = scope.getNanos();
-        file.getOpenChunks()
-                .forEach(chunk -> chunksByIndex.put(
-                        chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk)));
+        isRestored = RestoredChunks.isRestored(file);
     }
 
     long getEpoch() {
@@ -79,18 +80,22 @@ final class FileRecovery {
      * @param copies null while the view is incomplete
      */
     void advance(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
-        if (isEditInFlight) {
+        if (isEditInFlight || (isRestored && copies == null && !acceptsLoss)) {
             return;
+        }
+        for (AddChunk chunk : file.getOpenChunks()) {
+            chunksByIndex.computeIfAbsent(
+                    chunk.getChunkIndex(),
+                    _ -> isRestored
+                            ? RestoredChunks.createRecovery(scope, file, chunk)
+                            : new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
         }
         chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
         if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
             return;
         }
         decision = RecoveryDecision.decideRecovery(
-                file.extents().getLength(),
-                file.flushPoint(),
-                chunksByIndex.values().stream().map(ChunkRecovery::getEvidence).toList(),
-                acceptsLoss);
+                file.extents().getLength(), file.flushPoint(), listEvidence(), acceptsLoss);
         if (!(decision instanceof CloseFile closeFile)) {
             return;
         }
@@ -108,6 +113,16 @@ final class FileRecovery {
         if (isReplicated) {
             proposeFinish(closeFile);
         }
+    }
+
+    /** Leaves out each chunk of a restored file that no server has, because the lost log deleted it. */
+    private List<ChunkEvidence> listEvidence() {
+        return chunksByIndex.values().stream()
+                .map(ChunkRecovery::getEvidence)
+                .filter(chunk -> !(isRestored
+                        && chunk.isComplete()
+                        && chunk.selectAnswer().isEmpty()))
+                .toList();
     }
 
     /** Returns why the recovery of the file at {@code path} waits, or null if it is making progress. */
@@ -161,6 +176,11 @@ final class FileRecovery {
                 .setLength(closeFile.length())
                 .addAllSeals(closeFile.seals())
                 .setAcceptsLoss(acceptsLoss);
+        if (isRestored) {
+            chunksByIndex
+                    .values()
+                    .forEach(chunk -> finish.putVersionsByChunkIndex(chunk.getChunkIndex(), chunk.getVersion()));
+        }
         scope.proposeEdit(Edit.newBuilder().setFinishRecovery(finish), response -> {
             isEditInFlight = false;
             decision = null;

@@ -12,11 +12,11 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
-import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.FenceReplica;
-import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.SealReplica;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -47,6 +47,7 @@ final class ChunkReconciler {
     private final RepairQueue queue;
     private final PendingDeletes deletes;
     private final CopyScheduler copies;
+    private final Rebalancer rebalancer;
     private final Runnable onCopyEnd;
     private final Object2IntOpenHashMap<ChunkId> unknownCountsByChunk = new Object2IntOpenHashMap<>();
     private final Set<ChunkId> deletableUnknownChunkIds = new HashSet<>();
@@ -58,12 +59,14 @@ final class ChunkReconciler {
             RepairQueue queue,
             PendingDeletes deletes,
             CopyScheduler copies,
+            Rebalancer rebalancer,
             Runnable onCopyEnd) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.queue = queue;
         this.deletes = deletes;
         this.copies = copies;
+        this.rebalancer = rebalancer;
         this.onCopyEnd = onCopyEnd;
     }
 
@@ -91,6 +94,7 @@ final class ChunkReconciler {
         } else if (chunkId.chunkIndex() >= file.chunkCount()) {
             unknownReplicas = replicas.trackedReplicas();
             removeUnloggedReplicas(chunkId, file, unknownReplicas);
+            skipLostChunk(chunkId, file, unknownReplicas);
         } else if (file.findOpenChunk(chunkId.chunkIndex()) == null) {
             var census = new SealedChunkCensus(file, chunkId.chunkIndex(), replicas);
             unknownReplicas = census.unknownReplicas;
@@ -108,12 +112,26 @@ final class ChunkReconciler {
         }
     }
 
+    private boolean isOfEarlierGeneration(TrackedReplica replica) {
+        return getEpochGeneration(replica.getVersion()) < scope.term().getGeneration();
+    }
+
+    /** A server has one replica per chunk id, so an append could not use the index of a chunk from a lost log. */
+    private void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+        if (file.hasEpochEnded(file.epoch()) && replicas.stream().anyMatch(this::isOfEarlierGeneration)) {
+            scope.proposeEdit(
+                    Edit.newBuilder()
+                            .setSkipChunks(SkipChunks.newBuilder()
+                                    .setFileId(file.id())
+                                    .setChunkCount(chunkId.chunkIndex() + 1)),
+                    _ -> {});
+        }
+    }
+
     /** An id of the current generation may yet be issued, and a late delete would then hit a valid replica. */
     private void removeUnknownReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
-        List<TrackedReplica> obsoleteReplicas = replicas.stream()
-                .filter(replica ->
-                        getEpochGeneration(replica.getVersion()) < scope.term().getGeneration())
-                .toList();
+        List<TrackedReplica> obsoleteReplicas =
+                replicas.stream().filter(this::isOfEarlierGeneration).toList();
         obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
         if (obsoleteReplicas.isEmpty()) {
             deletableUnknownChunkIds.remove(chunkId);
@@ -231,7 +249,8 @@ final class ChunkReconciler {
             return;
         }
         while (confirmedHolders.size() > census.requiredCount) {
-            ServerState surplusHolder = ReplicaPlacer.selectSurplusHolder(confirmedHolders);
+            ServerState surplusHolder =
+                    ReplicaPlacer.selectSurplusHolder(confirmedHolders, rebalancer.findMoveSource(chunkId));
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
         }
@@ -290,16 +309,9 @@ final class ChunkReconciler {
                 excludedServers.add(replica.stream().getServer());
             }
         }
-        CopyReplica command = CopyReplica.newBuilder()
-                .setFileId(chunkId.fileId())
-                .setChunkIndex(chunkId.chunkIndex())
-                .setVersion(census.version)
-                .setExtent(
-                        Progress.newBuilder().setStartOffset(census.startOffset).setEndOffset(census.endOffset))
-                .build();
         copies.tryStartCopy(
                 new CopyRequest(
-                        command,
+                        census.createCopyCommand(chunkId),
                         isRebuild ? invalidSources : currentSources,
                         isRebuild ? List.of() : invalidSources,
                         holders.stream().map(ReportStream::getServer).toList(),
@@ -311,7 +323,7 @@ final class ChunkReconciler {
     private void countUnknownReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         int count = 0;
         for (TrackedReplica replica : replicas) {
-            count += replica.hasData() ? 1 : 0;
+            count += replica.hasData() || isOfEarlierGeneration(replica) ? 1 : 0;
         }
         int previousCount =
                 count == 0 ? unknownCountsByChunk.removeInt(chunkId) : unknownCountsByChunk.put(chunkId, count);

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -80,17 +81,33 @@ public final class CopyScheduler {
             return;
         }
         Collections.swap(sources, 0, sources.indexOf(firstSource));
-        sources.addAll(request.fallbackSources());
+        startCopy(request, sources, target, attempts, callback);
+    }
+
+    /** Starts a copy from the only source of {@code request}, if it and {@code target} are free. */
+    boolean tryStartCopyTo(ServerState target, CopyRequest request, Consumer<@Nullable ReportStream> callback) {
+        return !isBusy(request.sources().getFirst().server(), false)
+                && !isBusy(target, false)
+                && startCopy(request, request.sources(), target, new CopyAttempts(), callback);
+    }
+
+    private boolean startCopy(
+            CopyRequest request,
+            List<Source> sources,
+            ServerState target,
+            CopyAttempts attempts,
+            Consumer<@Nullable ReportStream> callback) {
+        Source firstSource = sources.getFirst();
         // The id is random because a connection can deliver the result of an earlier term's copy.
         CopyReplica.Builder command =
                 request.command().toBuilder().setCopyId(scope.loop().getRandom().nextLong());
-        for (Source source : sources) {
+        for (Source source : Iterables.concat(sources, request.fallbackSources())) {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
                     .setVersion(source.version()));
         }
         if (!scope.commands().addCommand(target.getStream(), message -> message.addCopies(command))) {
-            return;
+            return false;
         }
         long byteCount =
                 command.getExtent().getEndOffset() - command.getExtent().getStartOffset();
@@ -103,6 +120,7 @@ public final class CopyScheduler {
         target.recordAssignment();
         attempts.recordStart();
         issuedCount++;
+        return true;
     }
 
     public void handleResult(CopyResult result) {

@@ -42,6 +42,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final DeletedFileQueue deletedFiles;
     private final PendingDeletes deletes;
     private final ChunkReconciler reconciler;
+    private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
     private final LinkedHashSet<ChunkId> changedChunks = new LinkedHashSet<>();
     private boolean isStepScheduled;
@@ -54,8 +55,15 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         this.sweeper = sweeper;
         deletedFiles = new DeletedFileQueue(scope.replicas());
         deletes = new PendingDeletes(scope);
+        rebalancer = new Rebalancer(scope, copies, deletes);
         reconciler = new ChunkReconciler(
-                scope, isViewComplete, queue, deletes, copies, () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
+                scope,
+                isViewComplete,
+                queue,
+                deletes,
+                copies,
+                rebalancer,
+                () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
         delayedCloses = new DelayedCloses(scope, reconciler);
     }
 
@@ -121,6 +129,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
         delayedCloses.advanceCloses();
         visitQueue(MAX_QUEUED_CHUNKS_PER_TICK);
+        rebalancer.runPeriodicWork();
         deletedFiles.visitChunks(MAX_DELETED_CHUNKS_PER_TICK, this::reconcileChunk);
         if (queue.needsRefill() || deletedFiles.needsRefill()) {
             sweeper.requestSweep();
@@ -137,6 +146,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     }
 
     public void describeRepair(ClusterStatus.Builder status) {
+        rebalancer.describeRebalance(status);
         long missingCount = queue.countChunks(0);
         long unknownCount = reconciler.getUnknownReplicaCount()
                 + scope.directory().getServers().stream()
@@ -160,7 +170,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             status.addAlerts(
                     createAlert(
                             "unknown_replicas",
-                            unknownCount + " replicas hold data of chunks that the metadata log never issued.",
+                            unknownCount + " replicas belong to chunks that the metadata log never issued.",
                             "They remain from lost metadata, and are kept. Once they are not needed, free their space with `leasefs admin delete-unknown-replicas`."));
         }
     }

@@ -6,7 +6,9 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
@@ -70,6 +72,15 @@ final class SealedChunkCensus {
                 }
             }
         }
+    }
+
+    CopyReplica createCopyCommand(ChunkId chunkId) {
+        return CopyReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setVersion(version)
+                .setExtent(Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset))
+                .build();
     }
 
     /** Returns whether {@code replicas}, which are stale or corrupt, may together hold the whole extent. */

@@ -37,8 +37,7 @@ final class FileLocations {
     void setExtents(SealedExtents newExtents, boolean isFileOpen) {
         extents = newExtents;
         sealedCount = newExtents.getCount();
-        long lastVersion = newExtents.getVersion(sealedCount - 1);
-        uniformVersion = newExtents.getVersion(newExtents.findChunk(0)) == lastVersion ? lastVersion : 0;
+        uniformVersion = newExtents.getUniformVersion();
         if (!isFileOpen && words.length > 0) {
             int length = Math.max(words.length, sealedCount);
             while (length > sealedCount && words[length - 1] == 0) {

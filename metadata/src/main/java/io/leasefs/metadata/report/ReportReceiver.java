@@ -10,6 +10,7 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
@@ -21,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ public final class ReportReceiver {
     private final ReplicaIndex replicas;
     private final Set<ReportStream> streamsAwaitingLog = new LinkedHashSet<>();
     private ReportListener listener = ReportListener.FOLLOWER;
+    private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
     private long nowNanos;
     private boolean isClosed;
 
@@ -66,6 +69,10 @@ public final class ReportReceiver {
         this.state = state;
         this.directory = directory;
         this.replicas = replicas;
+    }
+
+    public void setMembershipSource(Supplier<Membership> source) {
+        membershipSource = source;
     }
 
     /** Sets the listener, and tells it of the open streams and of the positions that they wait for. */
@@ -170,7 +177,7 @@ public final class ReportReceiver {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
             if (stream.isWritable()) {
-                stream.sendCommand(ReportCommand.getDefaultInstance());
+                stream.answerHeartbeat(membershipSource.get());
             }
         }
         stream.heldMessages.add(message);

@@ -3,6 +3,7 @@ package io.leasefs.metadata.report;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ public final class ReportStream {
     long untrackedReplicaCount;
 
     private final ServerState server;
+    private Membership announcedMembership = Membership.getDefaultInstance();
 
     ReportStream(Connection<ReportCommand> connection, ServerState server) {
         this.connection = connection;
@@ -74,6 +76,15 @@ public final class ReportStream {
 
     boolean isWritable() {
         return isOpen && connection.isWritable();
+    }
+
+    void answerHeartbeat(Membership membership) {
+        ReportCommand.Builder answer = ReportCommand.newBuilder();
+        if (!membership.equals(announcedMembership)) {
+            announcedMembership = membership;
+            answer.setMembership(membership);
+        }
+        sendCommand(answer.build());
     }
 
     void sendCommand(ReportCommand command) {

@@ -49,7 +49,7 @@ public final class ServerDirectory {
                 .count();
     }
 
-    private boolean hasSpace(ServerState server) {
+    public boolean hasSpace(ServerState server) {
         return server.usage.getAvailableBytes() >= chunkSizeBytes;
     }
 

@@ -7,6 +7,7 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
@@ -29,6 +30,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final EditLog editLog;
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
+    private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
     private int runningPageCallCount;
     private boolean isStartingPageCalls;
@@ -99,6 +101,11 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         MetadataResponse.Builder message = response.toBuilder().setCallId(callId);
         if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {
             message.setLeaderAddress(editLog.getLeaderAddress());
+        }
+        Membership membership = editLog.getMembership();
+        if (!membership.equals(announcedMembership)) {
+            announcedMembership = membership;
+            message.setMembership(membership);
         }
         connection.send(message.build());
         pendingCallCount--;

@@ -11,6 +11,7 @@ import io.leasefs.metadata.wire.SetDecommission;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -60,7 +61,14 @@ final class AdminCommands {
                             scope.loop().getRandom().nextLong() | 1,
                             callback);
                 case RECOMMISSION_SERVER_NAME -> setDecommission(request.getRecommissionServerName(), 0, callback);
-                case OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->
+                case REBALANCE_BYTES_PER_SECOND ->
+                    scope.proposeEdit(
+                            Edit.newBuilder()
+                                    .setRebalanceBytesPerSecond(Math.max(0, request.getRebalanceBytesPerSecond())),
+                            callback);
+                case RESUME_EXPIRY ->
+                    scope.proposeEdit(Edit.newBuilder().setResumeExpiry(Empty.getDefaultInstance()), callback);
+                case READ_BACKUP, TRANSFER_LEADERSHIP_ADDRESS, SET_MEMBERS, OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->
                     throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
             }
         } catch (LeaseFsException error) {

@@ -46,6 +46,7 @@ final class StorageLeader implements ReportListener {
     private final RepairManager repair;
     private final RecoveryManager recoveries;
     private final MetadataLossGuard lossGuard;
+    private final RestoreMonitor restoreMonitor;
     private final AdminCommands adminCommands;
     private final long chunkSizeBytes;
     private final Decommissions decommissions;
@@ -85,6 +86,11 @@ final class StorageLeader implements ReportListener {
 
         decommissions = new Decommissions(scope);
         announcedIndex = state.getAppliedIndex();
+        restoreMonitor = new RestoreMonitor(scope, lossGuard);
+        if (restoreMonitor.needsGeneration()) {
+            lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
+            stopDuties();
+        }
     }
 
     LeaderContext getContext() {
@@ -111,6 +117,7 @@ final class StorageLeader implements ReportListener {
     void runPeriodicDuties() {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
+            restoreMonitor.tryRaiseGeneration();
             return;
         }
         boolean wasViewComplete = monitor.isViewComplete();
@@ -169,7 +176,7 @@ final class StorageLeader implements ReportListener {
     }
 
     void describeStorage(ClusterStatus.Builder status) {
-        lossGuard.describeLoss(status);
+        restoreMonitor.describeRestore(status);
         monitor.describeServers(status);
         CapacityAlerts.addAlerts(status, chunkSizeBytes);
         decommissions.describeDecommissions(status);

@@ -24,6 +24,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ReportBadReplica;
@@ -33,6 +34,7 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,11 @@ public final class StorageManager {
 
     public ConnectionListener<ReportMessage> acceptConnection(Connection<ReportCommand> connection) {
         return receiver.acceptConnection(connection);
+    }
+
+    /** Has each chunk server told of the membership that {@code source} returns, and of its changes. */
+    public void announceMembership(Supplier<Membership> source) {
+        receiver.setMembershipSource(source);
     }
 
     /** Runs on every member after each whole log entry. */

@@ -124,7 +124,7 @@ class ReplicaPlacerTest {
         servers.get(1).availableFraction = 0.1;
         servers.get(3).availableFraction = 0.5;
 
-        assertThat(ReplicaPlacer.selectSurplusHolder(servers)).isSameAs(servers.get(3));
+        assertThat(ReplicaPlacer.selectSurplusHolder(servers, null)).isSameAs(servers.get(3));
     }
 
     private List<Server> placePipeline(List<Server> servers, AllocatePipeline.Builder request) {

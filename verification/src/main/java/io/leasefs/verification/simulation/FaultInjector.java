@@ -149,6 +149,7 @@ final class FaultInjector {
                 yield () -> network.setBitFlipProbability(0);
             }
             case DECOMMISSION -> operator.decommissionServer(node);
+            case REBALANCE -> operator.startRebalancing();
             case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
             case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
                 var server = (SimulatedChunkServer) node;

@@ -24,6 +24,8 @@ enum FaultKind {
     DISK_ROLLBACK(SimulatedChunkServer.class),
     /** Decommissions a server, and later recommissions it. */
     DECOMMISSION(SimulatedChunkServer.class),
+    /** Starts rebalancing again whenever it has ended. */
+    REBALANCE(SimulatedChunkServer.class),
     ELECTION(SimulatedMetadataServer.class),
     /** Cuts a member off from the other members only. If it leads, it keeps acting as a leader. */
     LOG_ISOLATION(SimulatedMetadataServer.class),

@@ -60,6 +60,11 @@ final class LivenessChecker {
             checkService();
         }
         checkFileContents();
+        waitUntilAbsent(
+                NAME,
+                () -> Optional.of("rebalancing has not ended")
+                        .filter(_ ->
+                                cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() != 0));
         waitUntilAbsent("replication", inspector::findDeviation);
         checkMembersAgree();
         workload.getNamespaceChecker().checkLateEffects();

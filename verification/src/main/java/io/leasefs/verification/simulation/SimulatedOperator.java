@@ -13,7 +13,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Decommissions and recommissions chunk servers, and repeats each command until the log agrees. */
+/** Decommissions, recommissions and rebalances chunk servers, and repeats each command until the log agrees. */
 final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
 
@@ -21,6 +21,7 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private final SimulatedProcess process;
     private final EventLoop loop;
     private final Set<String> decommissionedNames = new HashSet<>();
+    private boolean isRebalanceRequested;
 
     SimulatedOperator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -35,6 +36,12 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
         return () -> decommissionedNames.remove(server.toString());
     }
 
+    /** Returns the action that lets the last rebalance end by itself. */
+    Runnable startRebalancing() {
+        isRebalanceRequested = true;
+        return () -> isRebalanceRequested = false;
+    }
+
     @Override
     public void onMessage(MetadataResponse response, ByteBuf payload) {
         // The committed state shows whether the command took effect.
@@ -47,6 +54,11 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
 
     private void sendCommands() {
         loop.schedule(RETRY_INTERVAL_NANOS, this::sendCommands);
+        if (isRebalanceRequested && cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() == 0) {
+            cluster.findLeader()
+                    .ifPresent(leader ->
+                            sendCommand(leader, AdminRequest.newBuilder().setRebalanceBytesPerSecond(1 << 20)));
+        }
         for (ChunkServerRecord server :
                 cluster.getCommittedState().getChunkServers().getServers()) {
             boolean isRequested = decommissionedNames.contains(server.getName());

@@ -135,6 +135,7 @@ final class OperatorDecisionTest {
         assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
         fixture.runCommand("stat", "/lost").assertFailure("does not exist");
         putFile("/new");
+        fixture.runRemedy(fixture.waitForAlert("expiry_suspended"), "admin", "resume-expiry");
         fixture.runRemedy(fixture.waitForAlert("unknown_replicas", "3 replicas"), "admin", "delete-unknown-replicas");
 
         fixture.waitUntilNoAlerts();

@@ -1,0 +1,93 @@
+package io.leasefs.cli.admin;
+
+import com.google.common.collect.Maps;
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** An operator's access to the metadata group. It finds members that the configuration does not list. */
+final class AdminConnection implements AutoCloseable {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Set<ErrorCode> TRANSIENT_ERRORS =
+            Set.of(ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT);
+
+    private final ClientConfig config;
+    private final MetadataProbe probe;
+    private final Set<String> addresses;
+
+    AdminConnection(ClientConfig config) {
+        this.config = config;
+        probe = new MetadataProbe(config.clusterId());
+        addresses = new LinkedHashSet<>(config.metadataAddresses());
+    }
+
+    String getClusterId() {
+        return config.clusterId();
+    }
+
+    /** Asks the configured servers and all members that they name. Silent servers outside the group are left out. */
+    StatusSurvey surveyServers() {
+        StatusSurvey survey = probe.surveyServers(List.copyOf(addresses));
+        List<String> namedMembers = survey.getStatuses().stream()
+                .flatMap(status -> status.getServer().getMemberAddressesList().stream())
+                .toList();
+        if (addresses.addAll(namedMembers)) {
+            return surveyServers();
+        }
+        return survey.findLeaderStatus()
+                .map(leader -> new StatusSurvey(Maps.filterKeys(
+                        survey.responsesByAddress(),
+                        address -> survey.hasAnswerFrom(address)
+                                || leader.getServer().getMemberAddressesList().contains(address))))
+                .orElse(survey);
+    }
+
+    ClusterStatus waitForLeader() throws IOException {
+        return MetadataProbe.waitForLeader(this::surveyServers, MetadataProbe.ELECTION_TIMEOUT);
+    }
+
+    String waitForLeaderAddress() throws IOException {
+        return waitForLeader().getServer().getAddress();
+    }
+
+    /** Sends {@code command} once, and throws its failure. */
+    MetadataResponse sendCommand(String address, AdminRequest.Builder command) throws LeaseFsException {
+        MetadataResponse response = probe.sendRequest(
+                        address, MetadataRequest.newBuilder().setAdmin(command).build(), RESPONSE_TIMEOUT)
+                .join();
+        if (response.hasFailure()) {
+            throw LeaseFsException.fromFailure(response.getFailure());
+        }
+        return response;
+    }
+
+    /** Sends an idempotent {@code command} to the leader, and repeats it after a transient failure. */
+    void retryCommand(AdminRequest.Builder command, Deadline deadline) throws IOException {
+        while (true) {
+            try {
+                sendCommand(waitForLeaderAddress(), command);
+                return;
+            } catch (LeaseFsException error) {
+                if (!TRANSIENT_ERRORS.contains(error.getFailure().getCode())) {
+                    throw error;
+                }
+                deadline.waitForNextPoll(error.getFailure().getMessage());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        probe.close();
+    }
+}

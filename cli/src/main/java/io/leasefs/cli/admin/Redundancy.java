@@ -1,0 +1,57 @@
+package io.leasefs.cli.admin;
+
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Judges whether a cluster has its full redundancy. In both methods {@code leader} is older than {@code survey}. */
+final class Redundancy {
+    private Redundancy() {}
+
+    static List<String> listProblems(ClusterStatus leader, StatusSurvey survey) {
+        List<String> problems = new ArrayList<>();
+        for (String member : leader.getServer().getMemberAddressesList()) {
+            findMemberProblem(leader.getServer(), survey, member).ifPresent(problems::add);
+        }
+        StorageStatus storage = leader.getStorage();
+        List<String> absentNames = storage.getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.SILENT
+                        || server.getState() == ChunkServerStatus.State.REPORTING)
+                .map(ChunkServerStatus::getName)
+                .toList();
+        if (!absentNames.isEmpty()) {
+            problems.add("chunk servers %s are not live".formatted(absentNames));
+        } else if (!storage.getIsViewComplete()) {
+            problems.add("the leader's view is incomplete");
+        }
+        long chunkCount = storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount();
+        if (chunkCount > 0) {
+            problems.add(chunkCount + " chunks lack three current replicas");
+        }
+        return problems;
+    }
+
+    /** Returns why the member at {@code address} could not take over from the leader at once. */
+    static Optional<String> findMemberProblem(MetadataServerStatus leader, StatusSurvey survey, String address) {
+        MetadataResponse response = survey.responsesByAddress().get(address);
+        String problem = null;
+        if (response == null || !response.hasClusterStatus()) {
+            problem = "does not answer";
+        } else {
+            MetadataServerStatus member = response.getClusterStatus().getServer();
+            if (!member.getLeaderAddress().equals(leader.getAddress())) {
+                problem = "does not follow the leader";
+            } else if (member.getAppliedIndex() < leader.getAppliedIndex()) {
+                problem = "is behind the leader";
+            } else if (member.getReportedServerCount() < leader.getReportedServerCount()) {
+                problem = "lacks reports of chunk servers";
+            }
+        }
+        return Optional.ofNullable(problem).map(text -> "metadata server " + address + " " + text);
+    }
+}

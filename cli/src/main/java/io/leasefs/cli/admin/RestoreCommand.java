@@ -1,0 +1,33 @@
+package io.leasefs.cli.admin;
+
+import io.leasefs.cli.common.Subcommand;
+import io.leasefs.cli.node.NodeConfigFiles;
+import io.leasefs.metadata.MetadataNode;
+import io.leasefs.metadata.MetadataNodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = "Fill the empty data directory of the stopped metadata server that --config describes from a"
+                + " backup. Run it on one server only. All later edits are lost.")
+final class RestoreCommand extends Subcommand {
+    @Parameters(paramLabel = "FILE", description = "A file from `admin backup`.")
+    Path file;
+
+    @Override
+    protected void runCommand() throws IOException {
+        MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(findConfigFile()
+                .orElseThrow(() -> createUsageError("--config must name a metadata server's configuration file")));
+        MetadataNode.restoreBackup(config, file);
+        stdout.printLine("Restored. Start metadata server %s.", config.address());
+        if (config.memberAddresses().size() > 1) {
+            stdout.printLine(
+                    "It is the only member. Start the others with --format on empty data directories, then run:%n"
+                            + "leasefs admin set-members %s",
+                    String.join(",", config.memberAddresses()));
+        }
+    }
+}

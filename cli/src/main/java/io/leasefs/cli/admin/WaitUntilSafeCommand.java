@@ -1,0 +1,60 @@
+package io.leasefs.cli.admin;
+
+import io.leasefs.cli.common.Deadline;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "wait-until-safe",
+        description = "Wait until any one node may be stopped: every server is current, and every chunk has three"
+                + " replicas. Run it before each step of a rolling restart.")
+final class WaitUntilSafeCommand extends ConnectedCommand {
+    /** Longer than a leader takes to notice a silent chunk server, and a writer to replace its reserved chunks. */
+    private static final Duration STABLE_PERIOD = Duration.ofSeconds(3);
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait (default: 30m).")
+    Duration timeout = Duration.ofMinutes(30);
+
+    @Override
+    void runWithConnection(AdminConnection connection) throws IOException, InterruptedException {
+        var deadline = new Deadline(timeout, POLL_INTERVAL);
+        var stablePeriod = new Deadline(STABLE_PERIOD);
+        Optional<ClusterStatus> leader = connection.surveyServers().findLeaderStatus();
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
+            StatusSurvey survey = connection.surveyServers();
+            List<String> problems = leader.map(status -> Redundancy.listProblems(status, survey))
+                    .orElseGet(() -> List.of("there is no leader" + survey.describeProblems()));
+            if (!problems.isEmpty()) {
+                deadline.waitForNextPoll(String.join("; ", problems));
+                stablePeriod = new Deadline(STABLE_PERIOD);
+            } else if (stablePeriod.hasExpired()) {
+                printResult(leader.orElseThrow());
+                return;
+            }
+            leader = survey.findLeaderStatus();
+        }
+    }
+
+    private void printResult(ClusterStatus leader) throws IOException {
+        stdout.printLine(
+                "One node may be stopped. The leader is %s.", leader.getServer().getAddress());
+        if (leader.getServer().getMemberAddressesCount() == 1) {
+            stdout.printLine("Namespace operations wait while the only metadata server is down.");
+        }
+        long usableCount = leader.getStorage().getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE
+                        && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
+                .count();
+        if (usableCount <= Protocols.REPLICA_COUNT) {
+            stdout.printLine("Flushes wait while one of the %d chunk servers is down.", usableCount);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.leasefs.metadata.storage;
+
+import static io.leasefs.metadata.report.Alerts.createAlert;
+import static io.leasefs.metadata.report.Alerts.joinNames;
+
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.util.List;
+
+/**
+ * Returns a state that was restored from a backup to service.
+ *
+ * <p>Invariant: such a state issues no id until its generation is above all that the chunk servers have seen. The
+ * backup's own generation is no guide, because the same backup may have been restored before.
+ */
+final class RestoreMonitor {
+    private final LeaderScope scope;
+    private final MetadataLossGuard lossGuard;
+    private boolean isEditInFlight;
+
+    RestoreMonitor(LeaderScope scope, MetadataLossGuard lossGuard) {
+        this.scope = scope;
+        this.lossGuard = lossGuard;
+    }
+
+    boolean needsGeneration() {
+        return scope.state().getMaintenance().getNeedsGeneration();
+    }
+
+    /** Raises the generation of a restored state once all of its chunk servers have shown theirs. */
+    void tryRaiseGeneration() {
+        if (needsGeneration() && !isEditInFlight && listAwaitedServers().isEmpty()) {
+            isEditInFlight = true;
+            scope.proposeEdit(
+                    Edit.newBuilder().setRaiseGeneration(lossGuard.getNextGeneration()), _ -> isEditInFlight = false);
+        }
+    }
+
+    void describeRestore(ClusterStatus.Builder status) {
+        if (needsGeneration()) {
+            status.addAlerts(createAlert(
+                    "restore_waits_for_servers",
+                    "The restored metadata is served once these chunk servers have connected: "
+                            + joinNames(listAwaitedServers()) + ".",
+                    "Start them. If they no longer exist, start all others and run"
+                            + " `leasefs admin accept-metadata-loss`."));
+        } else {
+            lossGuard.describeLoss(status);
+        }
+        if (scope.state().getMaintenance().getIsExpirySuspended()) {
+            status.addAlerts(createAlert(
+                    "expiry_suspended",
+                    "Retention and the trash delete nothing, because lost edits may have kept a file from expiring.",
+                    "Check the retention periods and the trash, then run `leasefs admin resume-expiry`."));
+        }
+    }
+
+    private List<String> listAwaitedServers() {
+        return scope.state().getChunkServers().getServers().stream()
+                .filter(server ->
+                        !server.getIsDead() && scope.directory().findResponsiveStream(server.getStorageId()) == null)
+                .map(ChunkServerRecord::getName)
+                .toList();
+    }
+}
