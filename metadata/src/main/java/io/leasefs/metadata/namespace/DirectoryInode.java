@@ -1,28 +1,21 @@
 package io.leasefs.metadata.namespace;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.objects.Object2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.objects.Object2LongSortedMap;
 
 /**
  * A directory.
  *
  * @param retentionMillis a period, {@link Retention#FOREVER} or {@link Retention#INHERITED}
- * @param childIds the inode id of each child by name, and 0 for an absent name. This index is mutable and is
+ * @param childIds the inode id of each child by name. This index is mutable and is
  *     shared by all versions of the directory. A snapshot ignores it, and loading rebuilds it from parent ids.
  */
 public record DirectoryInode(
-        long id,
-        long parentId,
-        String name,
-        long modificationTimeMillis,
-        long retentionMillis,
-        Object2LongSortedMap<String> childIds)
+        long id, long parentId, String name, long modificationTimeMillis, long retentionMillis, DirectoryIndex childIds)
         implements Inode {
 
     /** Creates an empty directory. */
     DirectoryInode(long id, long parentId, String name, long modificationTimeMillis) {
-        this(id, parentId, name, modificationTimeMillis, Retention.INHERITED, new Object2LongAVLTreeMap<>());
+        this(id, parentId, name, modificationTimeMillis, Retention.INHERITED, new DirectoryIndex());
     }
 
     @Override
@@ -40,7 +33,6 @@ public record DirectoryInode(
 
     /** Iterates in name order over the children that follow {@code childName}. No edit may be applied meanwhile. */
     public LongIterator iterateChildIdsAfter(String childName) {
-        // No name contains U+0000, so this is the lowest string above childName.
-        return childIds.tailMap(childName + '\0').values().iterator();
+        return childIds.iterateIdsAfter(childName);
     }
 }

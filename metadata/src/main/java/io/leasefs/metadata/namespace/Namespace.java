@@ -296,8 +296,9 @@ public final class Namespace {
                 policyDirectoryIds.remove(directory.id());
                 inodes.removeInode(directory.id());
             } else {
-                discardInode(getInode(
-                        directory.childIds().removeLong(directory.childIds().firstKey())));
+                Inode child = getInode(directory.iterateChildIdsAfter("").nextLong());
+                directory.childIds().removeChild(child.name());
+                discardInode(child);
             }
         }
     }
@@ -320,7 +321,7 @@ public final class Namespace {
             if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
                 detachedDirectoryIds.add(getDirectory(inode.id()).id());
             } else if (inode.parentId() != Inode.NO_PARENT_ID && inode.parentId() != Inode.TRASH_PARENT_ID) {
-                long siblingId = getDirectory(inode.parentId()).childIds().put(inode.name(), inode.id());
+                long siblingId = getDirectory(inode.parentId()).childIds().putChild(inode.name(), inode.id());
                 checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
             }
             if (inode instanceof DirectoryInode) {
@@ -375,7 +376,7 @@ public final class Namespace {
     private long createDirectories(FilePath path, long timeMillis) {
         long directoryId = Inode.ROOT_ID;
         for (String name : path.names()) {
-            long childId = getDirectory(directoryId).childIds().getLong(name);
+            long childId = getDirectory(directoryId).childIds().findId(name);
             if (childId == 0) {
                 childId = idAllocator.allocateInodeId();
                 inodes.putInode(new DirectoryInode(childId, directoryId, name, timeMillis));
@@ -387,11 +388,11 @@ public final class Namespace {
     }
 
     private void addChild(long parentId, String name, long childId, long timeMillis) {
-        touchDirectory(parentId, timeMillis).childIds().put(name, childId);
+        touchDirectory(parentId, timeMillis).childIds().putChild(name, childId);
     }
 
     private void removeChild(Inode child, long timeMillis) {
-        touchDirectory(child.parentId(), timeMillis).childIds().removeLong(child.name());
+        touchDirectory(child.parentId(), timeMillis).childIds().removeChild(child.name());
     }
 
     private DirectoryInode touchDirectory(long id, long timeMillis) {
@@ -401,7 +402,7 @@ public final class Namespace {
     }
 
     private @Nullable Inode findChild(DirectoryInode directory, String name) {
-        return inodes.findInode(directory.childIds().getLong(name));
+        return inodes.findInode(directory.childIds().findId(name));
     }
 
     private DirectoryInode getDirectory(long id) {
