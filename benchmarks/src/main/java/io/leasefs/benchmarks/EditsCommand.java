@@ -45,6 +45,14 @@ final class EditsCommand extends BenchmarkCommand {
             description = "Deletes keep the number of files at this. Default: 200000.")
     int fileCount = 200_000;
 
+    @Option(
+            names = "--rename-in",
+            paramLabel = "PATH",
+            description =
+                    "Rename the entries of this existing directory instead of new files. A run that passes restores their names.")
+    @Nullable
+    String existingDirectory;
+
     @Option(names = "--warm-up", paramLabel = "TIME", description = "Load before the measurement. Default: 20s.")
     Duration warmUpTime = Duration.ofSeconds(20);
 
@@ -78,6 +86,10 @@ final class EditsCommand extends BenchmarkCommand {
             store.createDirectory(directory);
             try (var load = new EditLoad(store, directory, clientCount, fileCount);
                     var observer = new LogObserver((LeaseFsStore) store)) {
+                if (existingDirectory != null) {
+                    load.addExistingFiles(
+                            ((LeaseFsStore) store).getBlockingClient().listDirectory(existingDirectory));
+                }
                 EditReport report = new EditBenchmark(load, observer, timeSeries)
                         .runBenchmark(editsPerSecond, new LoadDriver(warmUpTime, duration, faults, serverProcesses));
                 if (report.passed()) {

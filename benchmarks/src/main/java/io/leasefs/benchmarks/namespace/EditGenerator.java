@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One client's share of an {@link EditLoad}. A file has at most one edit outstanding. Confined to the client's loop. */
 final class EditGenerator {
+    /** A rename of an existing file adds or removes it. */
+    static final String RENAMED_SUFFIX = ".renamed-by-bench";
+
     record ClosedFile(String path, long fileId) {}
 
     private record CreatedFile(String path, NamespaceClient.OpenFile file) {}
@@ -22,6 +25,7 @@ final class EditGenerator {
     private final int targetFileCount;
     private final Queue<CreatedFile> createdFiles = new ArrayDeque<>();
     private final List<ClosedFile> closedFiles = new ArrayList<>();
+    private final List<ClosedFile> existingFiles = new ArrayList<>();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private long dueCount;
     private long choiceCount;
@@ -53,6 +57,11 @@ final class EditGenerator {
     /** Valid once {@link #stopEdits} has completed. */
     List<ClosedFile> getClosedFiles() {
         return closedFiles;
+    }
+
+    /** Returns the files outside the load's tree that it may rename. Valid before the start, and after the stop. */
+    List<ClosedFile> getExistingFiles() {
+        return existingFiles;
     }
 
     private void startDueEdits(long startNanos, double intervalNanos, EditLoad.Listener listener) {
@@ -101,14 +110,31 @@ final class EditGenerator {
             String path = createPath();
             return client.createFile(path).thenAccept(file -> createdFiles.add(new CreatedFile(path, file)));
         }
-        // A random victim gives files of all ages, so the servers' old generation and snapshot pages change too.
-        Collections.swap(closedFiles, loop.getRandom().nextInt(closedFiles.size()), closedFiles.size() - 1);
-        ClosedFile file = closedFiles.removeLast();
+        if (choice == 1 && !existingFiles.isEmpty()) {
+            ClosedFile file = removeRandomFile(existingFiles);
+            return renameFile(file, toggleSuffix(file.path()), existingFiles);
+        }
+        ClosedFile file = removeRandomFile(closedFiles);
         if (choice == 2 && closedFiles.size() >= targetFileCount) {
             return client.deletePath(file.path());
         }
-        String path = createPath();
-        return client.renamePath(file.path(), path).thenRun(() -> closedFiles.add(new ClosedFile(path, file.fileId())));
+        return renameFile(file, createPath(), closedFiles);
+    }
+
+    static String toggleSuffix(String path) {
+        return path.endsWith(RENAMED_SUFFIX)
+                ? path.substring(0, path.length() - RENAMED_SUFFIX.length())
+                : path + RENAMED_SUFFIX;
+    }
+
+    /** Files of all ages are edited, so the servers' old generation and their snapshot pages change too. */
+    private ClosedFile removeRandomFile(List<ClosedFile> files) {
+        Collections.swap(files, loop.getRandom().nextInt(files.size()), files.size() - 1);
+        return files.removeLast();
+    }
+
+    private CompletableFuture<?> renameFile(ClosedFile file, String path, List<ClosedFile> files) {
+        return client.renamePath(file.path(), path).thenRun(() -> files.add(new ClosedFile(path, file.fileId())));
     }
 
     private CompletableFuture<?> closeFile() {

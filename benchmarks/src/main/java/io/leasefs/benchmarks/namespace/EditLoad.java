@@ -1,6 +1,7 @@
 package io.leasefs.benchmarks.namespace;
 
 import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.client.FileStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,17 @@ public final class EditLoad implements AutoCloseable {
                 .toList();
     }
 
+    /** Directs the renames at {@code files}, which {@link #verifyAndDeleteFiles} gives their names back. */
+    public void addExistingFiles(List<FileStatus> files) {
+        for (int index = 0; index < files.size(); index++) {
+            FileStatus file = files.get(index);
+            generators
+                    .get(index % generators.size())
+                    .getExistingFiles()
+                    .add(new EditGenerator.ClosedFile(file.path(), file.inodeId()));
+        }
+    }
+
     public void startLoad(int editsPerSecond, Listener listener) {
         long startNanos = System.nanoTime();
         double intervalNanos = 1e9 / editsPerSecond;
@@ -74,6 +86,21 @@ public final class EditLoad implements AutoCloseable {
                 DIRECTORY_COUNT,
                 ClientPool.NO_TIME_LIMIT,
                 (client, index) -> client.deletePath(directories.get(index)));
+        return files.size() + verifyAndRestoreExistingFiles();
+    }
+
+    private int verifyAndRestoreExistingFiles() throws IOException, InterruptedException {
+        List<EditGenerator.ClosedFile> files = generators.stream()
+                .flatMap(generator -> generator.getExistingFiles().stream())
+                .toList();
+        pool.runClosedLoop(VERIFICATION_CONCURRENCY, files.size(), ClientPool.NO_TIME_LIMIT, (client, index) -> {
+            String path = files.get(index).path();
+            CompletableFuture<?> check =
+                    ClientPool.checkFileId(client, path, files.get(index).fileId());
+            return path.endsWith(EditGenerator.RENAMED_SUFFIX)
+                    ? check.thenCompose(_ -> client.renamePath(path, EditGenerator.toggleSuffix(path)))
+                    : check;
+        });
         return files.size();
     }
 
