@@ -115,6 +115,10 @@ final class AdminCommands {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "no chunk server has seen a later log position than this leader");
         }
+        if (scope.directory().getServers().isEmpty()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "no chunk server has connected, so the last generation is unknown");
+        }
         int generation = lossGuard.getNextGeneration();
         if (generation <= 0 || generation > IdAllocator.MAX_GENERATION) {
             throw LeaseFsException.create(

@@ -1,6 +1,8 @@
 package io.leasefs.verification.scenario;
 
 import static io.leasefs.verification.scenario.Messages.COPY;
+import static io.leasefs.verification.scenario.Messages.DELETE;
+import static io.leasefs.verification.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.Protocols;
@@ -8,6 +10,7 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
+import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,6 +74,22 @@ class RebalanceTest extends ScenarioFixture {
 
         waitForEndOfRebalance();
         assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
+    }
+
+    @Test
+    void keepsThreeReplicasWhenDeletesOfDeposedLeaderArriveLate() throws IOException {
+        addServerToThreeRacks("rack-4");
+        MessageRule heldDeletes = network.holdMessages(DELETE.and(matchSource(cluster.waitForLeader())));
+        setRebalanceRate(16 << 20);
+        waitForMatch(heldDeletes);
+        runForSeconds(1);
+
+        promoteServer(getFollower());
+        waitForElement(recordDeliveries(DELETE));
+        runForSeconds(1);
+        heldDeletes.removeRule();
+
+        waitForEndOfRebalance();
     }
 
     private SimulatedChunkServer addServerToThreeRacks(String failureDomain) throws IOException {
