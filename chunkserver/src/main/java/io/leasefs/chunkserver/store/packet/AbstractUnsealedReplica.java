@@ -189,8 +189,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
      */
     public final CompletableFuture<Void> loadInto(List<StoredReplica> inventory) {
         appendsStopped = CompletableFuture.completedFuture(null);
-        // With few threads, the scan leaves room for the flushes of other servers that share the device.
-        return DiskTasks.submitAction(attachedDisk.backgroundExecutor(), loop, this::loadPackets)
+        return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, this::loadPackets)
                 .thenRun(() -> inventory.add(this))
                 .exceptionally(error -> {
                     logLoadError("Ignoring", DiskTasks.unwrapIoException(error));
