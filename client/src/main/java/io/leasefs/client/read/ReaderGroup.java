@@ -41,7 +41,7 @@ public final class ReaderGroup {
         this.balancer = balancer;
         this.operationTimeout = operationTimeout;
         this.readAheadBytes = readAheadBytes;
-        this.hedgeTimeout = new AdaptiveTimeout(Duration.ofMillis(50));
+        this.hedgeTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(50));
     }
 
     /** Creates a view of {@code parent} whose readers present {@code token}. */

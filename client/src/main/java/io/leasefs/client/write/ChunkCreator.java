@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCreator {
     private static final int MAX_ATTEMPT_COUNT = 8;
-    private static final int MAX_ABANDONED_COUNT = 3;
+    private static final int MAX_ABANDONED_COUNT = 2;
+    private static final long MAX_POSTPONEMENT_NANOS = Duration.ofSeconds(8).toNanos();
 
     /** The timeout doubles this often while no flush waits. In a large cluster a creation opens three connections. */
     private static final int BACKGROUND_BACKOFF_COUNT = 2;
@@ -62,10 +63,13 @@ final class ChunkCreator {
 
     private int nextChunkIndex;
     private long lastAttemptNumber;
-    private int timeoutCount;
-    private int abandonedCount;
+
+    /** Raised by each attempt that is given up as late, and halved by each one that succeeds. */
+    private int lateCount;
+
     private boolean isBackingOff;
     private EventLoop.@Nullable Timer delay;
+    private EventLoop.@Nullable Timer postponement;
     private @Nullable CompletableFuture<MetadataResponse> allocation;
     private boolean isStopped;
 
@@ -128,25 +132,37 @@ final class ChunkCreator {
     /**
      * Fails the first attempt that waits for a suspected server now, rather than at its own timeout. If {@code
      * isUrgent}, a flush waits for the chunk, so a silent server and a shorter timeout end an attempt too. After
-     * repeated failures every server may be slow, as after a restart of all, so attempts get their full time.
+     * repeated failures every server may be slow, and more attempts would add to that, so they get their full time.
      */
     void abandonLateAttempt(boolean isUrgent, long silenceTimeoutNanos) {
+        if (lateCount >= MAX_ABANDONED_COUNT) {
+            return;
+        }
         for (Attempt attempt : attempts) {
-            if (attempt.isCreated) {
-                continue;
-            }
-            long waitNanos = loop.getNanoTime() - attempt.startNanos;
-            if (isUrgent && waitNanos >= group.getCreateTimeout().getTimeoutNanos(timeoutCount)) {
+            if (!attempt.isCreated
+                    && (group.getSuspects().getScore(attempt.chunk.getMembers()) > attempt.initialScore
+                            || (isUrgent && attempt.detectLateness(silenceTimeoutNanos)))) {
                 attempt.handleTimeout();
                 return;
             }
-            if (timeoutCount + abandonedCount < MAX_ABANDONED_COUNT
-                    && (group.getSuspects().getScore(attempt.chunk.getMembers()) > attempt.initialScore
-                            || (isUrgent && attempt.detectSilence(waitNanos, silenceTimeoutNanos)))) {
-                abandonedCount++;
-                failAttempt(attempt, attempt.createTimeoutError());
-                return;
-            }
+        }
+    }
+
+    /** Returns whether a recent {@link #postponeReplacements} is still in force. */
+    boolean areReplacementsPostponed() {
+        return postponement != null;
+    }
+
+    /**
+     * Starts a random delay for chunks that the writer can do without. A lost failure domain takes reserves from
+     * thousands of independent clients at once, and replacing them all at once would overload the other servers.
+     */
+    void postponeReplacements() {
+        if (postponement == null) {
+            postponement = loop.schedule(loop.getRandom().nextLong(MAX_POSTPONEMENT_NANOS), () -> {
+                postponement = null;
+                listener.onCreatorIdle();
+            });
         }
     }
 
@@ -163,6 +179,9 @@ final class ChunkCreator {
         }
         if (delay != null) {
             delay.cancel();
+        }
+        if (postponement != null) {
+            postponement.cancel();
         }
         discardAttempts(0);
     }
@@ -258,7 +277,7 @@ final class ChunkCreator {
             initialScore = group.getSuspects().getScore(replica.getMembersList());
             deadline = new Deadline(
                     loop,
-                    group.getCreateTimeout().getTimeoutNanos(timeoutCount + BACKGROUND_BACKOFF_COUNT),
+                    group.getCreateTimeout().getTimeoutNanos(lateCount + BACKGROUND_BACKOFF_COUNT),
                     this::handleTimeout);
         }
 
@@ -267,8 +286,7 @@ final class ChunkCreator {
             if (!isCreated) {
                 isCreated = true;
                 deadline.cancel();
-                timeoutCount = 0;
-                abandonedCount = 0;
+                lateCount /= 2;
                 group.getCreateTimeout().recordLatency(loop.getNanoTime() - startNanos);
                 group.getSuspects().recordResponse(chunk.getMembers());
                 logCreatedChunks();
@@ -293,14 +311,16 @@ final class ChunkCreator {
             }
         }
 
-        /** Probes the pipeline, and returns whether a member is silent, which then is a suspect. */
-        boolean detectSilence(long waitNanos, long minTimeoutNanos) {
+        /** Probes the pipeline, and returns whether it is late or has a silent member, which then is a suspect. */
+        boolean detectLateness(long minTimeoutNanos) {
+            long waitNanos = loop.getNanoTime() - startNanos;
             long timeoutNanos =
-                    Math.max(minTimeoutNanos, group.getCreateTimeout().getMeanNanos());
+                    Math.max(minTimeoutNanos, 2 * group.getCreateTimeout().getMeanNanos()) << lateCount;
             chunk.getProbe().sendProbeIfDue(waitNanos, timeoutNanos);
             List<ServerEndpoint> silentMember = chunk.getProbe().findSilentMember(timeoutNanos);
             group.getSuspects().recordDelay(silentMember);
-            return !silentMember.isEmpty();
+            return !silentMember.isEmpty()
+                    || waitNanos >= group.getCreateTimeout().getTimeoutNanos(lateCount);
         }
 
         LeaseFsException createTimeoutError() {
@@ -309,8 +329,9 @@ final class ChunkCreator {
 
         /** A timeout names no server, so it adds no suspect: three false ones would confine all chunks to the rest. */
         private void handleTimeout() {
-            timeoutCount++;
-            avoidedServers = chunk.getMembers();
+            lateCount++;
+            avoidedServers =
+                    group.getSuspects().getScore(chunk.getMembers()) > initialScore ? List.of() : chunk.getMembers();
             failAttempt(this, createTimeoutError());
         }
     }

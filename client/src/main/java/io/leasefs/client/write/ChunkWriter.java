@@ -222,6 +222,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         }
         // A fault that breaks every new pipeline must not consume chunks at full speed.
         creator.delayNextAttempt();
+        creator.postponeReplacements();
         advance();
     }
 
@@ -306,7 +307,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             requiredCount = Math.max(requiredCount, 1);
         }
         if ((bufferState.hasFlushed() || isReserveRequested) && !bufferState.isFinished()) {
-            requiredCount = Math.max(requiredCount, reservePolicy.getReserveCount() + (activeChunk == null ? 1 : 0));
+            int reserveCount = reservePolicy.getReserveCount()
+                    / (creator.areReplacementsPostponed() && reserveResult == null ? 2 : 1);
+            requiredCount = Math.max(requiredCount, reserveCount + (activeChunk == null ? 1 : 0));
         }
         if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
             // Every reserve may contain the late server, however many there are.
@@ -393,6 +396,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
             LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
             leaveActiveChunk();
+            creator.postponeReplacements();
             chunks.activateChunk(target, window.getAcknowledgedOffset());
         }
     }

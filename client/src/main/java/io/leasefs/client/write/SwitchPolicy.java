@@ -41,7 +41,7 @@ final class SwitchPolicy {
     }
 
     long getSilenceTimeoutNanos() {
-        return Math.max(MIN_SILENCE_NANOS, timeout.getMeanNanos()) << Math.min(backoffCount, 5);
+        return Math.max(MIN_SILENCE_NANOS, 2 * timeout.getMeanNanos()) << Math.min(backoffCount, 5);
     }
 
     boolean isLate(long waitNanos) {

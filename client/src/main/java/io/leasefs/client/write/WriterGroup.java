@@ -30,8 +30,8 @@ public final class WriterGroup {
     private final long streamBufferBytes;
     private final Duration flushTimeout;
     private final Runnable exhaustionHandler;
-    private final AdaptiveTimeout acknowledgementTimeout = new AdaptiveTimeout(Duration.ofMillis(200));
-    private final AdaptiveTimeout createTimeout = new AdaptiveTimeout(Duration.ofMillis(400));
+    private final AdaptiveTimeout acknowledgementTimeout;
+    private final AdaptiveTimeout createTimeout;
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
     private final CreationLimiter creationLimiter;
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
@@ -47,6 +47,8 @@ public final class WriterGroup {
             Runnable exhaustionHandler) {
         this.loop = loop;
         this.creationLimiter = new CreationLimiter(loop.getEventLoop());
+        this.acknowledgementTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(200));
+        this.createTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(400));
         this.metadata = metadata;
         this.budget = budget;
         this.suspects = suspects;

@@ -16,6 +16,7 @@ public final class HeartbeatMonitor {
     public static final Duration PIPELINE_SILENCE_TIMEOUT = Duration.ofSeconds(4);
 
     private static final int TICKS_PER_HEARTBEAT = 2;
+    private static final int GRID_POINTS_PER_TICK = 4;
 
     private final EventLoop loop;
     private final long tickNanos;
@@ -44,7 +45,7 @@ public final class HeartbeatMonitor {
         this.timeoutTickCount = silenceTimeout.toNanos() / tickNanos;
         this.heartbeatSender = heartbeatSender;
         this.silenceHandler = silenceHandler;
-        this.timer = loop.schedule(tickNanos, this::handleTick);
+        this.timer = scheduleTick();
     }
 
     /** Starts a monitor with the timing that both ends of a pipeline connection use. */
@@ -68,12 +69,19 @@ public final class HeartbeatMonitor {
         timer.cancel();
     }
 
+    /** Ticks are rounded to a grid, so that many connections share one wake-up of their loop. */
+    private EventLoop.Timer scheduleTick() {
+        long gridNanos = tickNanos / GRID_POINTS_PER_TICK;
+        long offsetNanos = Math.floorMod(loop.getNanoTime() + gridNanos / 2, gridNanos) - gridNanos / 2;
+        return loop.schedule(tickNanos - offsetNanos, this::handleTick);
+    }
+
     private void handleTick() {
         if (++ticksSinceReceive > timeoutTickCount) {
             silenceHandler.run();
             return;
         }
-        timer = loop.schedule(tickNanos, this::handleTick);
+        timer = scheduleTick();
         if (++ticksSinceSend >= TICKS_PER_HEARTBEAT) {
             ticksSinceSend = 0;
             heartbeatSender.run();

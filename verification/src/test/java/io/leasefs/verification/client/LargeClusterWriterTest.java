@@ -105,13 +105,33 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
                 .filter(server -> !activeMembers.contains(server))
                 .forEach(server -> server.getDisks().forEach(disk -> disk.stallFor(Duration.ofSeconds(1))));
 
-        getMembers(1).get(0).crashProcess();
-        cluster.runFor(Duration.ofSeconds(3));
+        List.of(getMembers(1).get(0), getMembers(2).get(0)).forEach(SimulatedChunkServer::crashProcess);
+        cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(pipelineMessages)
                 .filteredOn(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasCreate))
-                .hasSize(Protocols.REPLICA_COUNT);
+                .hasSize(2 * Protocols.REPLICA_COUNT);
         assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+    }
+
+    @Test
+    void clientsReplaceReservesOfLostDomainAtDifferentTimes() throws IOException {
+        for (int index = 0; index < 60; index++) {
+            startRecording(cluster.createClient(), PATH + index);
+        }
+
+        cluster.getChunkServers().stream()
+                .filter(server -> server.getFailureDomain().equals("rack-1"))
+                .forEach(SimulatedChunkServer::crashProcess);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.listFiles())
+                .extracting(file -> file.lease().openChunks().size())
+                .containsOnly(2, 3);
+        cluster.runFor(Duration.ofSeconds(9));
+        assertThat(cluster.listFiles())
+                .extracting(file -> file.lease().openChunks().size())
+                .containsOnly(3);
     }
 
     private List<SimulatedChunkServer> getMembers(int openChunkIndex) {
