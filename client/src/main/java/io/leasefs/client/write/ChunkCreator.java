@@ -299,7 +299,7 @@ final class ChunkCreator {
         }
 
         @Override
-        public void onSilenceReported(WriterChunk silentChunk) {
+        public void onMemberStatus(WriterChunk probedChunk) {
             // The writer's next tick evaluates the probe.
         }
 

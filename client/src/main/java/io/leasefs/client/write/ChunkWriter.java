@@ -169,10 +169,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     @Override
     public void onCreatorIdle() {
-        WriterChunk activeChunk = chunks.getActiveChunk();
-        if (isActiveChunkLate && activeChunk != null) {
-            switchIfLate(activeChunk);
-        }
+        switchIfLate();
         advance();
     }
 
@@ -198,11 +195,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     }
 
     @Override
-    public void onSilenceReported(WriterChunk chunk) {
-        if (chunk.equals(chunks.getActiveChunk()) && window.hasPacketsInFlight()) {
-            switchIfLate(chunk);
-            advance();
-        }
+    public void onMemberStatus(WriterChunk chunk) {
+        switchIfLate();
+        advance();
     }
 
     @Override
@@ -313,8 +308,8 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         }
         if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
             // Every reserve may contain the late server, however many there are.
-            requiredCount =
-                    Math.max(Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT), reserveCountWhenLate) + 2;
+            int maxCount = Math.max(Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT), reserveCountWhenLate) + 2;
+            requiredCount = Math.min(maxCount, chunks.countReservesAfter(-1) + 1);
         }
         return requiredCount;
     }
@@ -358,9 +353,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
             fail(LeaseFsException.fromFailure(lastProblem));
         } else {
-            if (activeChunk != null && window.hasPacketsInFlight()) {
-                switchIfLate(activeChunk);
-            }
+            switchIfLate();
             creator.abandonLateAttempt(
                     isActiveChunkLate || (activeChunk == null && !window.isEmpty()),
                     switchPolicy.getSilenceTimeoutNanos());
@@ -368,19 +361,18 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         }
     }
 
-    private void switchIfLate(WriterChunk activeChunk) {
+    private void switchIfLate() {
+        WriterChunk activeChunk = chunks.getActiveChunk();
         long waitNanos = pipelineWait.getElapsedNanos();
-        if (!switchPolicy.needsProbe(waitNanos) && !switchPolicy.isStalled(waitNanos)) {
+        if (activeChunk == null || !window.hasPacketsInFlight() || !switchPolicy.needsProbe(waitNanos)) {
             return;
         }
         long silenceTimeoutNanos = switchPolicy.getSilenceTimeoutNanos();
-        chunks.probePipelines(activeChunk, waitNanos, silenceTimeoutNanos);
-        List<ServerEndpoint> lateMembers = activeChunk.getProbe().findSilentMember(silenceTimeoutNanos);
+        PipelineProbe probe = chunks.probePipeline(activeChunk, waitNanos, silenceTimeoutNanos);
+        List<ServerEndpoint> lateMembers = probe.findSilentMember(silenceTimeoutNanos);
         boolean isSilent = !lateMembers.isEmpty();
-        if (isSilent) {
-            chunks.suspectUnansweredReserves(waitNanos - silenceTimeoutNanos / 2);
-        } else if (switchPolicy.isLate(waitNanos)) {
-            lateMembers = activeChunk.getProbe().findLateMembers(window);
+        if (!isSilent && switchPolicy.isLate(waitNanos) && probe.isOverdue(waitNanos)) {
+            lateMembers = probe.findLateMembers(window);
         }
         if (!lateMembers.isEmpty() && (!isActiveChunkLate || group.getSuspects().getScore(lateMembers) == 0)) {
             reserveCountWhenLate = isActiveChunkLate ? reserveCountWhenLate : chunks.countReservesAfter(-1);
@@ -393,12 +385,26 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         } else if (!lateMembers.isEmpty()) {
             target = findSwitchTarget(activeChunk, isSilent);
         }
-        if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
+        if (target != null
+                && confirmTarget(target, waitNanos, silenceTimeoutNanos)
+                && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
             LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
             leaveActiveChunk();
             creator.postponeReplacements();
             chunks.activateChunk(target, window.getAcknowledgedOffset());
         }
+    }
+
+    /**
+     * Probes a reserve, and returns whether all its members have answered. Otherwise a switch would not help: the
+     * reserve is behind the same partition, the client itself is cut off, or the whole cluster is slow.
+     */
+    private boolean confirmTarget(WriterChunk target, long waitNanos, long silenceTimeoutNanos) {
+        PipelineProbe probe = chunks.probePipeline(target, waitNanos, silenceTimeoutNanos);
+        if (!probe.isAnswered() && probe.isOverdue(waitNanos)) {
+            group.getSuspects().recordDelay(List.of(probe.getFirstUnansweredMember()));
+        }
+        return probe.isAnswered();
     }
 
     private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {

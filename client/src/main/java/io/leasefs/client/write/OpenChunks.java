@@ -58,37 +58,18 @@ final class OpenChunks {
         return bestChunk;
     }
 
-    /** Probes the active {@code chunk}. If a member has not answered an earlier call, probes the next reserves once. */
-    void probePipelines(WriterChunk chunk, long waitNanos, long silenceTimeoutNanos) {
-        if (!hasProbed) {
-            hasProbed = true;
-            chunks.forEach(openChunk -> openChunk.getProbe().reset());
-        } else if (!chunk.getProbe().findUnansweredMember(waitNanos).isEmpty()) {
-            chunks.stream()
-                    .filter(OpenChunks::isReserved)
-                    .limit(ReservePolicy.MIN_RESERVE_COUNT)
-                    .map(WriterChunk::getProbe)
-                    .filter(probe -> !probe.isSent())
-                    .forEach(probe -> probe.sendProbeIfDue(waitNanos, silenceTimeoutNanos));
-        }
-        chunk.getProbe().sendProbeIfDue(waitNanos, silenceTimeoutNanos);
-    }
-
-    /** Makes the next {@link #probePipelines} discard all earlier answers, because a new wait begins. */
+    /** Makes the next {@link #probePipeline} discard all earlier answers, because a new wait begins. */
     void resetProbes() {
         hasProbed = false;
     }
 
-    /**
-     * Suspects the members of reserves that have not answered a probe sent by {@code maxSendWaitNanos}. A partition
-     * silences several pipelines at once, and a writer that is itself cut off then finds no better one to switch to.
-     */
-    void suspectUnansweredReserves(long maxSendWaitNanos) {
-        chunks.stream()
-                .filter(OpenChunks::isReserved)
-                .map(reserve -> reserve.getProbe().findUnansweredMember(maxSendWaitNanos))
-                .filter(member -> suspects.getScore(member) == 0)
-                .forEach(suspects::recordDelay);
+    PipelineProbe probePipeline(WriterChunk chunk, long waitNanos, long silenceTimeoutNanos) {
+        if (!hasProbed) {
+            hasProbed = true;
+            chunks.forEach(openChunk -> openChunk.getProbe().reset());
+        }
+        chunk.getProbe().sendProbeIfDue(waitNanos, silenceTimeoutNanos);
+        return chunk.getProbe();
     }
 
     /** Makes {@code reserve} the active chunk. Chunks are used in index order, so all earlier ones are retired. */

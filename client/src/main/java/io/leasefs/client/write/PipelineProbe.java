@@ -23,7 +23,7 @@ final class PipelineProbe {
     /** The latest answer. Answers arrive in pipeline order, so the next member has not answered since. */
     private @Nullable MemberStatus lastStatus;
 
-    private long firstProbeWaitNanos;
+    private long overdueWaitNanos;
     private long nextProbeWaitNanos;
 
     PipelineProbe(WriteStream stream, List<ServerEndpoint> members) {
@@ -42,7 +42,9 @@ final class PipelineProbe {
     /** A member measures its successor's silence from one probe to the next, so they are over a timeout apart. */
     void sendProbeIfDue(long waitNanos, long silenceTimeoutNanos) {
         if (waitNanos >= nextProbeWaitNanos) {
-            firstProbeWaitNanos = isSent() ? firstProbeWaitNanos : waitNanos;
+            if (nextProbeWaitNanos == 0) {
+                overdueWaitNanos = waitNanos + silenceTimeoutNanos / 2;
+            }
             nextProbeWaitNanos = waitNanos + Math.max(waitNanos, silenceTimeoutNanos * 9 / 8);
             stream.sendProbe();
         }
@@ -55,16 +57,18 @@ final class PipelineProbe {
         }
     }
 
-    boolean isSent() {
-        return nextProbeWaitNanos != 0;
+    boolean isAnswered() {
+        return statuses[statuses.length - 1] != null;
     }
 
-    /** Returns the first member without any answer, if the first probe was sent by {@code maxSendWaitNanos}. */
-    List<ServerEndpoint> findUnansweredMember(long maxSendWaitNanos) {
-        int index = Arrays.asList(statuses).indexOf(null);
-        return isSent() && firstProbeWaitNanos <= maxSendWaitNanos && index >= 0
-                ? List.of(members.get(index))
-                : List.of();
+    /** Returns whether the first probe is old enough for a missing answer to mean something. */
+    boolean isOverdue(long waitNanos) {
+        return waitNanos >= overdueWaitNanos;
+    }
+
+    /** Requires that the probe is not {@linkplain #isAnswered answered}. */
+    ServerEndpoint getFirstUnansweredMember() {
+        return members.get(Arrays.asList(statuses).indexOf(null));
     }
 
     /** Returns the first member that has sent its predecessor nothing for {@code timeoutNanos}, if there is one. */

@@ -35,9 +35,9 @@ final class SwitchPolicy {
         timeout.recordLatency(waitNanos);
     }
 
-    /** Returns whether a wait is unusual enough to probe the pipeline. */
+    /** Returns whether a wait is unusual enough for a probe, which takes more messages than a flush. */
     boolean needsProbe(long waitNanos) {
-        return waitNanos >= Math.max(MIN_PROBE_WAIT_NANOS, timeout.getMeanNanos() * 3 / 2);
+        return waitNanos >= Math.max(MIN_PROBE_WAIT_NANOS, 4 * timeout.getMeanNanos());
     }
 
     long getSilenceTimeoutNanos() {

@@ -18,8 +18,7 @@ final class WriterChunk implements WriteStream.Listener {
 
         void onAcknowledged(WriterChunk chunk, Progress progress);
 
-        /** A member reports that its successor has not answered an earlier probe. */
-        void onSilenceReported(WriterChunk chunk);
+        void onMemberStatus(WriterChunk chunk);
 
         void onBroken(WriterChunk chunk, Failure failure);
     }
@@ -135,9 +134,7 @@ final class WriterChunk implements WriteStream.Listener {
     @Override
     public void onMemberStatus(MemberStatus status) {
         probe.recordStatus(status);
-        if (status.getDownstreamSilenceNanos() > 0) {
-            listener.onSilenceReported(this);
-        }
+        listener.onMemberStatus(this);
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One feed in a cluster so large that its pipelines share neither servers nor connections. */
 class LargeClusterWriterTest extends SimulatedClientFixture {
     private static final Duration ONE_SWITCH_TIMEOUT = Duration.ofMillis(200);
+    private static final Duration RESERVE_PROBE_TIMEOUT = Duration.ofMillis(80);
 
     private final List<Envelope> pipelineMessages = new ArrayList<>();
     private AsyncWriter writer;
@@ -61,7 +62,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
         getMembers(0).get(memberIndex).pauseProcess();
         getMembers(1).get(2 - memberIndex).pauseProcess();
 
-        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT.plus(RESERVE_PROBE_TIMEOUT));
     }
 
     @Test
@@ -70,7 +71,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
             cluster.isolateNode(getMembers(index).get(index));
         }
 
-        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT);
+        assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT.plus(RESERVE_PROBE_TIMEOUT.multipliedBy(2)));
     }
 
     @Test
