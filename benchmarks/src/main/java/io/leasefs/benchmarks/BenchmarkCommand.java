@@ -87,6 +87,9 @@ abstract class BenchmarkCommand extends ReportCommand {
             description = "For a temporary cluster. Default: ${DEFAULT-VALUE}.")
     StoreType storeType = StoreType.DEFAULT;
 
+    @Option(names = "--tls", description = "For a temporary cluster: encrypt all traffic.")
+    boolean hasTls;
+
     /** The cluster under test while {@link #measureStore} runs, if it is local. */
     @Nullable
     LocalCluster localCluster;
@@ -137,6 +140,7 @@ abstract class BenchmarkCommand extends ReportCommand {
         return ClusterSettings.DEFAULT
                 .withChunkServerCount(chunkServerCount)
                 .withChunkSizeBytes(chunkSizeBytes)
+                .withTls(hasTls)
                 .withStoreType(storeType);
     }
 

@@ -7,10 +7,14 @@ import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The parts of an emulated cluster as separate processes, for measurements on several machines. */
@@ -50,6 +54,13 @@ final class EmulateCommand {
             description =
                     "Run the chunk servers until the process is killed. --config is the file of any metadata server.")
     static final class ChunkServersCommand extends PartCommand {
+        @Option(
+                names = "--credentials",
+                paramLabel = "DIRECTORY",
+                required = true,
+                description = "The credentials directory of the chunk servers.")
+        Path credentialsDirectory;
+
         @Override
         protected void runCommand() throws IOException, InterruptedException {
             MetadataNodeConfig config = loadMetadataServerConfig();
@@ -57,6 +68,7 @@ final class EmulateCommand {
                     sizeOptions.createNamespace(),
                     config.clusterId(),
                     config.memberAddresses(),
+                    NodeCredentials.load(credentialsDirectory, NodeRole.CHUNK_SERVER),
                     CommandObserver.NONE)) {
                 servers.startServers(0, sizeOptions.chunkServerCount);
                 Thread.currentThread().join();

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.pipeline.PipelineService;
@@ -18,6 +19,7 @@ import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.GrantSigner;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
 import io.netty.buffer.ByteBufAllocator;
@@ -44,6 +46,7 @@ public final class ChunkServer {
     private final ByteBufAllocator allocator;
     private final ChunkServerConfig config;
     private final ChunkServerSettings settings;
+    private final GrantSigner grantSigner;
     private final VolumeSet volumes;
 
     /** @param readLoops not empty; may include {@code loop} */
@@ -54,13 +57,15 @@ public final class ChunkServer {
             ByteBufAllocator allocator,
             List<AttachedDisk> disks,
             ChunkServerConfig config,
-            ChunkServerSettings settings) {
+            ChunkServerSettings settings,
+            GrantSigner grantSigner) {
         this.loop = loop;
         this.readLoops = List.copyOf(readLoops);
         this.network = network;
         this.allocator = allocator;
         this.config = config;
         this.settings = settings;
+        this.grantSigner = grantSigner;
         this.volumes = new VolumeSet(
                 loop,
                 disks,
@@ -103,16 +108,17 @@ public final class ChunkServer {
                 .setAddress(config.address())
                 .setBootId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
+        var grants = new GrantVerifier(loop, grantSigner, volumes.getState().seenPosition());
         var table = new ReplicaTable();
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
 
-        var pipelineService =
-                new PipelineService(loop, network, endpoint, table, replicaManager, settings.writeBufferBytes());
+        var pipelineService = new PipelineService(
+                loop, network, endpoint, table, replicaManager, grants, settings.writeBufferBytes());
         network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
-        new ReadService(loop, volumes, table, replicaManager).listen(network, readLoops);
+        new ReadService(loop, grants, volumes, table, replicaManager).listen(network, readLoops);
 
-        var copier =
-                new ReplicaCopier(loop, network, allocator, volumes, replicaManager, settings.copyBytesPerSecond());
+        var copier = new ReplicaCopier(
+                loop, network, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond());
         var scrubber = new Scrubber(
                 loop, volumes, table, replicaManager, settings.scrubPeriod(), settings.scrubBytesPerSecond());
         scrubber.start();
@@ -127,7 +133,8 @@ public final class ChunkServer {
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())
                 .build();
-        var commandProcessor = new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService);
+        var commandProcessor =
+                new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService, grants);
         return new ReportService(
                 loop,
                 network,

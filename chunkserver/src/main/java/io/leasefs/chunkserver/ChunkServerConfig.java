@@ -8,7 +8,7 @@ import java.util.List;
  * The identity and location of one chunk server.
  *
  * @param name the node name; a new storage id under a known name retires the old storage id
- * @param address the {@code host:port} on which the server listens and at which its peers reach it
+ * @param address the {@code host:port} at which peers reach the server
  * @param failureDomain servers that can fail together, such as those of one rack, share this value
  * @param dataDirectories one per disk; only {@link ChunkServerNode} uses them
  * @param storeType the layout of a disk that is formatted now; a formatted disk keeps its own

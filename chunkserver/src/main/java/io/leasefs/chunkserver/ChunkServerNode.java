@@ -7,6 +7,7 @@ import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
@@ -64,20 +65,16 @@ public final class ChunkServerNode implements AutoCloseable {
      * @throws IOException if no directory is formatted, one is in use or belongs to another cluster or server, or the
      *     address cannot be bound
      */
-    public static ChunkServerNode start(ChunkServerConfig config, ChunkServerSettings settings) throws IOException {
+    public static ChunkServerNode start(ChunkServerConfig config, ChunkServerSettings settings, ListenerConfig listener)
+            throws IOException {
         var node = new ChunkServerNode();
         try {
-            node.startServer(config, settings);
+            node.startServer(config, settings, listener);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
         }
-    }
-
-    /** Starts a server with the default settings. */
-    public static ChunkServerNode start(ChunkServerConfig config) throws IOException {
-        return start(config, ChunkServerSettings.DEFAULT);
     }
 
     public long getStorageId() {
@@ -96,7 +93,8 @@ public final class ChunkServerNode implements AutoCloseable {
     }
 
     /** Resources close in the reverse order of their registration. */
-    private void startServer(ChunkServerConfig config, ChunkServerSettings settings) throws IOException {
+    private void startServer(ChunkServerConfig config, ChunkServerSettings settings, ListenerConfig listener)
+            throws IOException {
         List<AttachedDisk> disks = new ArrayList<>();
         for (Disk disk : lockDisks(config, resources)) {
             String prefix = "disk" + disks.size();
@@ -109,10 +107,19 @@ public final class ChunkServerNode implements AutoCloseable {
         EventLoop loop = createLoops("chunk-server", 1).getFirst();
         int readLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_READ_LOOP_COUNT);
         List<EventLoop> readLoops = createLoops("chunk-read", readLoopCount);
-        var network = new SocketNetwork(config.clusterId());
+        var network =
+                new SocketNetwork(config.clusterId(), listener.credentials().getTransportSecurity());
         resources.register(network::close);
 
-        var server = new ChunkServer(loop, readLoops, network, PooledByteBufAllocator.DEFAULT, disks, config, settings);
+        var server = new ChunkServer(
+                loop,
+                readLoops,
+                network,
+                PooledByteBufAllocator.DEFAULT,
+                disks,
+                config,
+                settings,
+                listener.credentials().createClusterSecrets().grantSigner());
         ReportService reportService;
         try {
             reportService = CompletableFuture.supplyAsync(server::startServices, loop)
@@ -122,7 +129,7 @@ public final class ChunkServerNode implements AutoCloseable {
             throw DiskTasks.unwrapIoException(e);
         }
         storageId = server.getStorageId();
-        network.bindDataPlane(config.address());
+        network.bindDataPlane(listener.listenAddress());
         loop.execute(() -> reportService.start(config.metadataAddresses()));
     }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +34,7 @@ final class ChunkServerNodeTest {
     @Test
     void refusesUnformattedDirectory() {
         assertThatIOException()
-                .isThrownBy(() -> ChunkServerNode.start(createConfig("cluster", "")))
+                .isThrownBy(() -> startNode(createConfig("cluster", "")))
                 .withMessageContaining("is not formatted");
     }
 
@@ -41,7 +44,7 @@ final class ChunkServerNodeTest {
         ChunkServerConfig otherConfig = createConfig("other", "data");
 
         assertThatIOException()
-                .isThrownBy(() -> ChunkServerNode.start(otherConfig))
+                .isThrownBy(() -> startNode(otherConfig))
                 .withMessageContaining("belongs to cluster cluster");
         assertThatIOException()
                 .isThrownBy(() -> ChunkServerNode.formatStorage(otherConfig))
@@ -53,10 +56,8 @@ final class ChunkServerNodeTest {
         ChunkServerConfig config = createConfig("cluster", "data");
         ChunkServerNode.formatStorage(config);
 
-        try (var _ = ChunkServerNode.start(config)) {
-            assertThatIOException()
-                    .isThrownBy(() -> ChunkServerNode.start(config))
-                    .withMessageContaining("is in use");
+        try (var _ = startNode(config)) {
+            assertThatIOException().isThrownBy(() -> startNode(config)).withMessageContaining("is in use");
         }
     }
 
@@ -71,7 +72,7 @@ final class ChunkServerNodeTest {
     }
 
     private static long readStorageId(ChunkServerConfig config) throws IOException {
-        try (var node = ChunkServerNode.start(config)) {
+        try (var node = startNode(config)) {
             return node.getStorageId();
         }
     }
@@ -81,5 +82,11 @@ final class ChunkServerNodeTest {
                 Stream.of(directoryNames).map(rootDirectory::resolve).toList();
         return new ChunkServerConfig(
                 clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, StoreType.LOG);
+    }
+
+    private static ChunkServerNode startNode(ChunkServerConfig config) throws IOException {
+        NodeCredentials credentials = NodeCredentials.createLoopback(Token.generateToken(), Token.generateToken());
+        return ChunkServerNode.start(
+                config, ChunkServerSettings.DEFAULT, new ListenerConfig(config.address(), credentials));
     }
 }

@@ -4,6 +4,7 @@ import io.leasefs.cli.admin.AdminCommand;
 import io.leasefs.cli.cluster.ClusterCommand;
 import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.common.ProductVersion;
+import io.leasefs.cli.credentials.CredentialsCommand;
 import io.leasefs.cli.file.CatCommand;
 import io.leasefs.cli.file.DiskFreeCommand;
 import io.leasefs.cli.file.DiskUsageCommand;
@@ -68,6 +69,7 @@ public final class Main {
             ChunkServerCommand.class,
             GatewayCommand.class,
             AdminCommand.class,
+            CredentialsCommand.class,
             BenchHelpEntry.class);
 
     @Option(

@@ -8,6 +8,7 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.transport.TransportSecurity;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -32,7 +33,7 @@ public final class TrainingRun {
         Path configFile = Files.createTempFile("leasefs-training-", ".properties");
         try (PortRange ports = PortRange.reservePorts(1);
                 var loops = new EventLoopPool("training", 1);
-                var network = new SocketNetwork(CLUSTER_ID)) {
+                var network = new SocketNetwork(CLUSTER_ID, TransportSecurity.LOOPBACK_CLIENT)) {
             String address = PortRange.LOOPBACK_HOST + ":" + ports.getBasePort();
             network.listen(Protocols.METADATA, loops.getLoops()::getFirst, EmptyNamespace::new);
             network.bindControlPlane(address, List.of());

@@ -5,7 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.transport.TransportSecurity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +32,8 @@ public record ClientConfig(
         long clientBufferBytes,
         long readAheadBytes,
         int ioThreadCount,
-        Token token) {
+        Token token,
+        TransportSecurity transportSecurity) {
 
     private static final String CLUSTER_ID = "cluster.id";
     private static final String METADATA_ADDRESSES = "metadata.addresses";
@@ -39,7 +43,6 @@ public record ClientConfig(
     private static final String CLIENT_BUFFER_SIZE = "client.buffer.size";
     private static final String READ_AHEAD_SIZE = "read.ahead.size";
     private static final String IO_THREADS = "io.threads";
-    private static final String TOKEN_FILE = "token.file";
 
     /** The keys of a configuration file. */
     public static final List<String> KNOWN_KEYS = List.of(
@@ -51,7 +54,9 @@ public record ClientConfig(
             CLIENT_BUFFER_SIZE,
             READ_AHEAD_SIZE,
             IO_THREADS,
-            TOKEN_FILE);
+            ClientCredentials.TOKEN,
+            ClientCredentials.TOKEN_FILE,
+            ClientCredentials.TLS_CA_FILE);
 
     private static final int MAX_IO_THREAD_COUNT = 256;
 
@@ -84,7 +89,8 @@ public record ClientConfig(
                 Math.min(512 << 20, runtime.maxMemory() / 4),
                 8 << 20,
                 Math.min(8, runtime.availableProcessors()),
-                Token.NONE);
+                Token.NONE,
+                TransportSecurity.LOOPBACK_CLIENT);
     }
 
     /** Reads a properties file. */
@@ -105,9 +111,8 @@ public record ClientConfig(
                     file.getSize(CLIENT_BUFFER_SIZE, defaults.clientBufferBytes),
                     file.getSize(READ_AHEAD_SIZE, defaults.readAheadBytes),
                     file.getInteger(IO_THREADS, defaults.ioThreadCount),
-                    file.hasKey(TOKEN_FILE)
-                            ? Token.readFile(file.getValue(TOKEN_FILE, path::resolveSibling))
-                            : Token.NONE);
+                    ClientCredentials.readToken(file),
+                    ClientCredentials.readTransportSecurity(file));
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
@@ -138,7 +143,8 @@ public record ClientConfig(
                 clientBufferBytes,
                 readAheadBytes,
                 ioThreadCount,
-                token);
+                token,
+                transportSecurity);
     }
 
     public ClientConfig withFlushTimeout(Duration timeout) {
@@ -151,7 +157,8 @@ public record ClientConfig(
                 clientBufferBytes,
                 readAheadBytes,
                 ioThreadCount,
-                token);
+                token,
+                transportSecurity);
     }
 
     public ClientConfig withStreamBufferBytes(long byteCount) {
@@ -164,7 +171,8 @@ public record ClientConfig(
                 clientBufferBytes,
                 readAheadBytes,
                 ioThreadCount,
-                token);
+                token,
+                transportSecurity);
     }
 
     public ClientConfig withClientBufferBytes(long byteCount) {
@@ -177,7 +185,8 @@ public record ClientConfig(
                 byteCount,
                 readAheadBytes,
                 ioThreadCount,
-                token);
+                token,
+                transportSecurity);
     }
 
     public ClientConfig withReadAheadBytes(long byteCount) {
@@ -190,7 +199,8 @@ public record ClientConfig(
                 clientBufferBytes,
                 byteCount,
                 ioThreadCount,
-                token);
+                token,
+                transportSecurity);
     }
 
     public ClientConfig withToken(Token newToken) {
@@ -203,7 +213,27 @@ public record ClientConfig(
                 clientBufferBytes,
                 readAheadBytes,
                 ioThreadCount,
-                newToken);
+                newToken,
+                transportSecurity);
+    }
+
+    public ClientConfig withTransportSecurity(TransportSecurity security) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount,
+                token,
+                security);
+    }
+
+    /** Returns the sockets for an {@link AsyncClient}, which the caller must close. */
+    public SocketNetwork createNetwork() {
+        return new SocketNetwork(clusterId, transportSecurity);
     }
 
     private static void checkSetting(boolean isValid, String key, String requirement) {

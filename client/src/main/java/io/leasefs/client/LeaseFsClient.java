@@ -34,7 +34,7 @@ public final class LeaseFsClient implements Closeable {
 
     private LeaseFsClient(ClientConfig config) {
         this.loops = new EventLoopPool(BlockingCalls.IO_THREAD_NAME, config.ioThreadCount());
-        this.network = new SocketNetwork(config.clusterId());
+        this.network = config.createNetwork();
         this.client = new AsyncClient(loops.getLoops(), network, config);
         this.ownsOpenResources = true;
     }

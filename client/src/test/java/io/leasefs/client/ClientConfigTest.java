@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,8 @@ class ClientConfigTest {
                         2 << 20,
                         0,
                         3,
-                        Token.NONE));
+                        Token.NONE,
+                        TransportSecurity.LOOPBACK_CLIENT));
     }
 
     @Test

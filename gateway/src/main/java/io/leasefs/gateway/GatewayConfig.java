@@ -5,6 +5,9 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.credentials.ClientCredentials;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.NodeRole;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -15,14 +18,23 @@ import java.time.Duration;
  * @param maxRequestCount the concurrent uploads, downloads and other requests
  */
 public record GatewayConfig(
-        ClientConfig client, String address, Duration flushInterval, Duration idleTimeout, int maxRequestCount) {
+        ClientConfig client,
+        NodeCredentials credentials,
+        String address,
+        Duration flushInterval,
+        Duration idleTimeout,
+        int maxRequestCount) {
     private static final String ADDRESS = "address";
     private static final String FLUSH_INTERVAL = "flush.interval";
     private static final String IDLE_TIMEOUT = "idle.timeout";
     private static final String MAX_REQUESTS = "max.requests";
 
     public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
-            .addAll(ClientConfig.KNOWN_KEYS)
+            // A gateway has no token of its own.
+            .addAll(ClientConfig.KNOWN_KEYS.stream()
+                    .filter(key -> !ClientCredentials.KEYS.contains(key))
+                    .iterator())
+            .add(NodeCredentials.DIRECTORY_KEY)
             .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS)
             .build();
 
@@ -36,8 +48,11 @@ public record GatewayConfig(
         if (maxRequestCount < 1 || maxRequestCount > MAX_REQUEST_COUNT_LIMIT) {
             throw file.createError(MAX_REQUESTS, "must be between 1 and " + MAX_REQUEST_COUNT_LIMIT);
         }
+        ClientConfig client = ClientConfig.readFrom(path, file);
+        NodeCredentials credentials = NodeCredentials.readFrom(file, NodeRole.GATEWAY);
         return new GatewayConfig(
-                ClientConfig.readFrom(path, file),
+                client.withTransportSecurity(credentials.getTransportSecurity()),
+                credentials,
                 file.getAddress(ADDRESS),
                 readDuration(file, FLUSH_INTERVAL, Duration.ofSeconds(1)),
                 readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)),

@@ -18,7 +18,7 @@ public final class GatewayNode implements AutoCloseable {
         this.server = HttpServer.start(
                 "gateway",
                 config.address(),
-                null,
+                config.credentials().createHttpsContext(),
                 config.idleTimeout(),
                 config.maxRequestCount(),
                 new FileRequestHandler(client, timer, config.flushInterval()));

@@ -6,9 +6,11 @@ import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
 import io.leasefs.metadata.raft.RaftEditLog;
+import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.transport.TransportSecurity;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
@@ -40,7 +42,7 @@ public final class MetadataNode implements AutoCloseable {
     /** Fills an empty or missing data directory from {@code backupFile}, as the only member of a new group. */
     public static void restoreBackup(MetadataNodeConfig config, Path backupFile) throws IOException {
         BackupFile.verifyBackup(backupFile, config.clusterId());
-        try (var network = new SocketNetwork(config.clusterId())) {
+        try (var network = new SocketNetwork(config.clusterId(), TransportSecurity.LOOPBACK_CLIENT)) {
             GroupRestore.restoreGroup(
                     config,
                     network::createControlChannel,
@@ -49,10 +51,10 @@ public final class MetadataNode implements AutoCloseable {
     }
 
     /** Starts the server. Refuses a data directory that is unformatted, in use, or belongs to another cluster. */
-    public static MetadataNode start(MetadataNodeConfig config) throws IOException {
+    public static MetadataNode start(MetadataNodeConfig config, ListenerConfig listener) throws IOException {
         var node = new MetadataNode();
         try {
-            node.startServer(config);
+            node.startServer(config, listener);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -60,7 +62,7 @@ public final class MetadataNode implements AutoCloseable {
         }
     }
 
-    private void startServer(MetadataNodeConfig config) throws IOException {
+    private void startServer(MetadataNodeConfig config, ListenerConfig listener) throws IOException {
         MetadataDirectory directory =
                 resources.register(MetadataDirectory.openDirectory(config.dataDirectory(), config.clusterId()));
         UncaughtExceptionHandler exceptionHandler = (_, failure) -> haltProcess(failure);
@@ -79,16 +81,23 @@ public final class MetadataNode implements AutoCloseable {
         var loopPool = new EventLoopPool("metadata-loop", 1, exceptionHandler);
         resources.register(loopPool::close);
         EventLoop loop = loopPool.getLoops().getFirst();
-        var network = new SocketNetwork(config.clusterId());
+        var network =
+                new SocketNetwork(config.clusterId(), listener.credentials().getTransportSecurity());
         resources.register(network::close);
         var editLog = new RaftEditLog(
                 config, directory, loop, network::createControlChannel, ImageReader::verifyImage, this::haltProcess);
         resources.register(editLog::close);
 
-        var server = new MetadataServer(loop, workerPool, network, editLog, config.settings());
+        var server = new MetadataServer(
+                loop,
+                workerPool,
+                network,
+                editLog,
+                config.settings(),
+                listener.credentials().createClusterSecrets());
         CompletableFuture.runAsync(server::start, loop).join();
         // Bound first, so that clients are redirected and status is answered while a large image loads.
-        network.bindControlPlane(config.address(), List.of(editLog.createService()));
+        network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));
         editLog.start(server);
     }
 

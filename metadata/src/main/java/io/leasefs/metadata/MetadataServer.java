@@ -1,6 +1,7 @@
 package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.backup.BackupService;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
@@ -17,6 +18,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -43,19 +45,26 @@ public final class MetadataServer implements LogStateMachine {
     private final EditLog editLog;
     private final MetadataSettings settings;
     private final BackupService backups;
+    private final AccessFilter accessFilter;
     private MetadataState state = MetadataState.createEmpty();
     private @Nullable StorageManager storage;
     private @Nullable Leader leader;
 
     /** Any thread may construct the server. It first uses {@code editLog} after {@link #start}. */
     public MetadataServer(
-            EventLoop loop, Executor workerPool, Network network, EditLog editLog, MetadataSettings settings) {
+            EventLoop loop,
+            Executor workerPool,
+            Network network,
+            EditLog editLog,
+            MetadataSettings settings,
+            ClusterSecrets secrets) {
         this.loop = loop;
         this.workerPool = workerPool;
         this.network = network;
         this.editLog = editLog;
         this.settings = settings;
         backups = new BackupService(loop, workerPool);
+        this.accessFilter = new AccessFilter(secrets, this::getState, this::confirmState, this::handleRequest);
     }
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
@@ -63,7 +72,10 @@ public final class MetadataServer implements LogStateMachine {
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
-                connection -> new ClientConnection(connection, editLog, this::handleRequest));
+                connection -> new ClientConnection(
+                        connection,
+                        editLog,
+                        (request, callback) -> accessFilter.handleRequest(connection, request, callback)));
         network.listen(Protocols.REPORT, () -> loop, connection -> getStorage().acceptConnection(connection));
     }
 
@@ -128,6 +140,15 @@ public final class MetadataServer implements LogStateMachine {
         return storage;
     }
 
+    private void confirmState(Consumer<MetadataResponse> callback) {
+        if (leader == null) {
+            callback.accept(Responses.NOT_LEADER);
+        } else {
+            leader.confirmState(callback);
+        }
+    }
+
+    /** Serves a request that {@link AccessFilter} has authorized. */
     private void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
         if (request.hasGetStatus()) {
             callback.accept(MetadataResponse.newBuilder()

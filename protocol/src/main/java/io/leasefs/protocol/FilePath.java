@@ -11,6 +11,7 @@ import io.leasefs.protocol.wire.ErrorCode;
  * Unicode normalization.
  */
 public record FilePath(ImmutableList<String> names) {
+    public static final FilePath ROOT = new FilePath(ImmutableList.of());
     public static final int MAX_PATH_BYTES = 4096;
     public static final int MAX_NAME_BYTES = 255;
 

@@ -15,13 +15,17 @@ import java.time.Duration;
 /** The four wire protocols, and the limits on which both ends of each agree. */
 public final class Protocols {
     public static final Protocol<MetadataRequest, MetadataResponse> METADATA = new Protocol<>(
-            "metadata", Plane.CONTROL, MetadataRequest.getDefaultInstance(), MetadataResponse.getDefaultInstance());
+            "metadata",
+            Plane.CONTROL,
+            MetadataRequest.getDefaultInstance(),
+            MetadataResponse.getDefaultInstance(),
+            true);
     public static final Protocol<ReportMessage, ReportCommand> REPORT = new Protocol<>(
-            "report", Plane.CONTROL, ReportMessage.getDefaultInstance(), ReportCommand.getDefaultInstance());
+            "report", Plane.CONTROL, ReportMessage.getDefaultInstance(), ReportCommand.getDefaultInstance(), false);
     public static final Protocol<PipelineRequest, PipelineResponse> PIPELINE = new Protocol<>(
-            "pipeline", Plane.DATA, PipelineRequest.getDefaultInstance(), PipelineResponse.getDefaultInstance());
-    public static final Protocol<ReadRequest, ReadResponse> READ =
-            new Protocol<>("read", Plane.DATA, ReadRequest.getDefaultInstance(), ReadResponse.getDefaultInstance());
+            "pipeline", Plane.DATA, PipelineRequest.getDefaultInstance(), PipelineResponse.getDefaultInstance(), true);
+    public static final Protocol<ReadRequest, ReadResponse> READ = new Protocol<>(
+            "read", Plane.DATA, ReadRequest.getDefaultInstance(), ReadResponse.getDefaultInstance(), true);
 
     public static final int REPLICA_COUNT = 3;
 

@@ -1,6 +1,7 @@
 package io.leasefs.benchmarks.emulation;
 
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
@@ -22,8 +23,12 @@ public final class EmulatedChunkServers implements AutoCloseable {
 
     /** Creates the servers, and starts none. */
     public EmulatedChunkServers(
-            SyntheticNamespace namespace, String clusterId, List<String> metadataAddresses, CommandObserver observer) {
-        network = new SocketNetwork(clusterId);
+            SyntheticNamespace namespace,
+            String clusterId,
+            List<String> metadataAddresses,
+            NodeCredentials credentials,
+            CommandObserver observer) {
+        network = new SocketNetwork(clusterId, credentials.getTransportSecurity());
         List<EventLoop> loops = loopPool.getLoops();
         servers = IntStream.range(0, namespace.getSize().chunkServerCount())
                 .parallel()

@@ -19,7 +19,7 @@ public final class MetadataClients implements AutoCloseable {
     public MetadataClients(ClientConfig config, int threadCount) {
         this.config = config;
         loopPool = new EventLoopPool("metadata-client", threadCount);
-        network = new SocketNetwork(config.clusterId());
+        network = config.createNetwork();
         loops = Iterators.cycle(loopPool.getLoops().stream()
                 .map(loop -> new ClientLoop(loop, network, ByteBufAllocator.DEFAULT))
                 .toList());

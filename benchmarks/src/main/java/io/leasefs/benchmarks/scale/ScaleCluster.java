@@ -18,6 +18,7 @@ import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -74,7 +75,11 @@ final class ScaleCluster implements Closeable {
             clientConfig = ClientConfig.load(processes.getClientConfigFile()).withOperationTimeout(timeout);
             auditor = new CommandAuditor(getServerCount());
             chunkServers = new EmulatedChunkServers(
-                    namespace, clientConfig.clusterId(), clientConfig.metadataAddresses(), auditor);
+                    namespace,
+                    clientConfig.clusterId(),
+                    clientConfig.metadataAddresses(),
+                    processes.getCredentials().loadNodeCredentials(NodeRole.CHUNK_SERVER),
+                    auditor);
             resources.register(chunkServers::close);
             var clients = new MetadataClients(clientConfig, 1);
             resources.register(clients::close);

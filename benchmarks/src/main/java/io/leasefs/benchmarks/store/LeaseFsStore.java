@@ -53,7 +53,7 @@ public final class LeaseFsStore implements FeedStore {
     }
 
     private AsyncClient openAsyncClient(EventLoop loop) {
-        networks.add(new SocketNetwork(config.clusterId()));
+        networks.add(config.createNetwork());
         AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
         writingClients.add(client);
         return client;

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.pipeline;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.protocol.pipeline.PipelinePool;
@@ -22,6 +23,7 @@ public final class PipelineService {
     final ServerEndpoint localEndpoint;
     final ReplicaTable table;
     final ReplicaManager replicaManager;
+    final GrantVerifier grants;
     final PipelinePool downstreamPool;
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
@@ -43,10 +45,12 @@ public final class PipelineService {
             ServerEndpoint localEndpoint,
             ReplicaTable table,
             ReplicaManager replicaManager,
+            GrantVerifier grants,
             long writeBufferBytes) {
         this.loop = loop;
         this.localEndpoint = localEndpoint;
         this.table = table;
+        this.grants = grants;
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
         this.watches = new WatchRegistry(table);

@@ -61,9 +61,17 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
                 }
             }
             case CREATE, QUERY -> {
+                Failure refusal = request.hasQuery()
+                        ? service.grants.findRefusal(request.getQuery())
+                        : service.grants.findRefusal(request.getCreate());
+                if (refusal == null) {
+                    connection.markAuthenticated();
+                }
                 if (stream != null) {
                     stream.close();
                     rejectStream(streamId, ErrorCode.INVALID_ARGUMENT, "is already open");
+                } else if (refusal != null) {
+                    sendResponse(streamId, PipelineResponse.newBuilder().setFailure(refusal));
                 } else if (service.streamCount >= MAX_STREAM_COUNT) {
                     rejectStream(streamId, ErrorCode.UNAVAILABLE, "exceeds the limit of " + MAX_STREAM_COUNT);
                 } else if (request.hasQuery()) {

@@ -78,10 +78,8 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             failStream(e.getFailure());
             return;
         }
-        int nextIndex = create.getMemberIndex() + 1;
-        if (nextIndex < create.getMembersCount()) {
-            downstream = service.downstreamPool.openWriteStream(
-                    create.toBuilder().setMemberIndex(nextIndex).build(), this);
+        if (create.getMemberIndex() + 1 < create.getMembersCount()) {
+            downstream = service.downstreamPool.openWriteStream(service.grants.createForwardedRequest(create), this);
         } else {
             isDownstreamCreated = true;
         }

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.read;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
@@ -29,13 +30,20 @@ public final class ReadService {
     private static final long READ_BUFFER_BYTES = 192 << 20;
 
     private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
+    final GrantVerifier grants;
     private final EventLoop serverLoop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
     private final ReplicaManager replicaManager;
 
-    public ReadService(EventLoop serverLoop, VolumeSet volumes, ReplicaTable table, ReplicaManager replicaManager) {
+    public ReadService(
+            EventLoop serverLoop,
+            GrantVerifier grants,
+            VolumeSet volumes,
+            ReplicaTable table,
+            ReplicaManager replicaManager) {
         this.serverLoop = serverLoop;
+        this.grants = grants;
         this.volumes = volumes;
         this.table = table;
         this.replicaManager = replicaManager;

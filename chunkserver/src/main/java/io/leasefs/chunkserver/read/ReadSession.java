@@ -105,6 +105,12 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
 
     private void startRead(ReadRequest request) {
         ReadResponse.Builder response = ReadResponse.newBuilder().setRequestId(request.getRequestId());
+        Failure refusal = service.grants.findRefusal(request);
+        if (refusal != null) {
+            connection.send(response.setFailure(refusal).build());
+            return;
+        }
+        connection.markAuthenticated();
         // A response holds whole packets, so it may exceed the range at both ends.
         long chargedBytes =
                 Math.clamp(request.getLength(), 0, Protocols.MAX_READ_BYTES) + 2L * Packets.MAX_PAYLOAD_BYTES;
@@ -143,7 +149,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
      * responses stay charged, because very many of them fit in the send queue.
      */
     private void sendCachedPackets(ReadResponse response, ByteBuf packets, long chargedBytes) {
-        if (packets.readableBytes() < Protocols.MIN_SENDFILE_BYTES) {
+        if (packets.readableBytes() < Protocols.MIN_SENDFILE_BYTES || connection.copiesPayloads()) {
             connection.send(response, new ChargedBuffer(packets, chargedBytes));
         } else {
             releaseCharge(chargedBytes);

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.report;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
@@ -44,6 +45,7 @@ public final class CommandProcessor {
     private final ReplicaManager replicaManager;
     private final ReplicaCopier copier;
     private final Scrubber scrubber;
+    private final GrantVerifier grants;
     private final PipelineService pipelineService;
     private final Queue<DeferredCommand> deferredCommands = new ArrayDeque<>();
     private final PacedQueue pacedCommands;
@@ -56,12 +58,14 @@ public final class CommandProcessor {
             ReplicaManager replicaManager,
             ReplicaCopier copier,
             Scrubber scrubber,
-            PipelineService pipelineService) {
+            PipelineService pipelineService,
+            GrantVerifier grants) {
         this.loop = loop;
         this.pacedCommands = new PacedQueue(loop);
         this.volumes = volumes;
         this.replicaManager = replicaManager;
         this.copier = copier;
+        this.grants = grants;
         this.scrubber = scrubber;
         this.pipelineService = pipelineService;
         // Deferred, so that the replicas of a failed volume are removed first.
@@ -77,6 +81,7 @@ public final class CommandProcessor {
             return;
         }
         volumes.advanceState(command.getTerm(), command.getPosition());
+        grants.recordPosition(volumes.getState().seenPosition());
         if (termOrder > 0) {
             isChangingTerm = true;
             deferredCommands.clear();

@@ -174,6 +174,7 @@ final class CopyJob implements ReadListener, AppendListener {
                 .setChunkIndex(command.getChunkIndex())
                 .setPipelineId(command.getPipelineId())
                 .setVersion(source.getVersion())
+                .setGrant(copier.grants.signCopyGrant(command.getFileId()))
                 .setOffset(nextOffset)
                 .setLength(getReadLength());
         copier.readPool.readPackets(source.getEndpoint().getAddress(), request, this);

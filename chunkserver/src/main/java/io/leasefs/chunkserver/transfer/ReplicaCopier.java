@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.transfer;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.volume.VolumeSet;
@@ -30,6 +31,7 @@ public final class ReplicaCopier {
     final ByteBufAllocator allocator;
     final VolumeSet volumes;
     final ReplicaManager replicaManager;
+    final GrantVerifier grants;
     final ReadPool readPool;
     final RateLimiter rateLimiter;
 
@@ -43,10 +45,12 @@ public final class ReplicaCopier {
             ByteBufAllocator allocator,
             VolumeSet volumes,
             ReplicaManager replicaManager,
+            GrantVerifier grants,
             long bytesPerSecond) {
         this.loop = loop;
         this.allocator = allocator;
         this.volumes = volumes;
+        this.grants = grants;
         this.replicaManager = replicaManager;
         this.readPool = new ReadPool(loop, network, READ_TIMEOUT);
         this.rateLimiter = new RateLimiter(loop, bytesPerSecond);

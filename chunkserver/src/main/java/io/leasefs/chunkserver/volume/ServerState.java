@@ -8,7 +8,7 @@ import java.util.Comparator;
 public record ServerState(String clusterId, long storageId, LeaderTerm acceptedTerm, LogPosition seenPosition) {
     public static final Comparator<LeaderTerm> TERM_ORDER =
             Comparator.comparingInt(LeaderTerm::getGeneration).thenComparingLong(LeaderTerm::getTerm);
-    private static final Comparator<LogPosition> POSITION_ORDER =
+    public static final Comparator<LogPosition> POSITION_ORDER =
             Comparator.comparingInt(LogPosition::getGeneration).thenComparingLong(LogPosition::getIndex);
 
     /** Returns a state with the greater of the two terms and the greater of the two positions. */

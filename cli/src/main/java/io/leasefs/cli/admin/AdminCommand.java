@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             AdminStatusCommand.class,
+            TokenCommand.class,
             WaitUntilSafeCommand.class,
             TransferLeadershipCommand.class,
             SetMembersCommand.class,
@@ -147,7 +148,7 @@ public final class AdminCommand {
         }
 
         @Override
-        String selectServer(AdminConnection connection) {
+        String selectServer(AdminConnection connection) throws IOException {
             Set<String> addresses =
                     connection.surveyServers().responsesByAddress().keySet();
             if (!addresses.contains(address)) {

@@ -27,7 +27,7 @@ final class AdminConnection implements AutoCloseable {
 
     AdminConnection(ClientConfig config) {
         this.config = config;
-        probe = new MetadataProbe(config.clusterId());
+        probe = new MetadataProbe(config);
         addresses = new LinkedHashSet<>(config.metadataAddresses());
     }
 
@@ -36,8 +36,9 @@ final class AdminConnection implements AutoCloseable {
     }
 
     /** Asks the configured servers and all members that they name. Silent servers outside the group are left out. */
-    StatusSurvey surveyServers() {
+    StatusSurvey surveyServers() throws LeaseFsException {
         StatusSurvey survey = probe.surveyServers(List.copyOf(addresses));
+        survey.checkAccess();
         List<String> namedMembers = survey.getStatuses().stream()
                 .flatMap(status -> status.getServer().getMemberAddressesList().stream())
                 .toList();

@@ -3,12 +3,14 @@ package io.leasefs.cli.admin;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.leasefs.cli.common.Deadline;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -24,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Sends single requests to chosen metadata servers. Unlike a client, it needs no leader and never retries. */
 public final class MetadataProbe implements AutoCloseable {
@@ -41,9 +42,11 @@ public final class MetadataProbe implements AutoCloseable {
 
     private final EventLoopPool loopPool = new EventLoopPool("probe", 1);
     private final SocketNetwork network;
+    private final Token token;
 
-    public MetadataProbe(String clusterId) {
-        network = new SocketNetwork(clusterId);
+    public MetadataProbe(ClientConfig config) {
+        network = config.createNetwork();
+        token = config.token();
     }
 
     /** Asks all of {@code addresses} for their status at once. A paused minority delays the result only briefly. */
@@ -69,10 +72,10 @@ public final class MetadataProbe implements AutoCloseable {
         return waitForLeader(() -> surveyServers(addresses), timeout);
     }
 
-    static ClusterStatus waitForLeader(Supplier<StatusSurvey> surveyor, Duration timeout) throws IOException {
+    static ClusterStatus waitForLeader(Surveyor surveyor, Duration timeout) throws IOException {
         var deadline = new Deadline(timeout);
         while (true) {
-            StatusSurvey survey = surveyor.get();
+            StatusSurvey survey = surveyor.surveyServers();
             Optional<ClusterStatus> status = survey.findLeaderStatus();
             if (status.isPresent()) {
                 return status.get();
@@ -88,7 +91,7 @@ public final class MetadataProbe implements AutoCloseable {
         loop.execute(() -> {
             Connection<MetadataRequest> connection =
                     network.connect(Protocols.METADATA, address, loop, new ResponseListener(future));
-            connection.send(request);
+            connection.send(request.toBuilder().setToken(token.revealBytes()).build());
             setTimeout(future, address, timeout);
             future.thenRunAsync(connection::close, loop);
         });
@@ -109,6 +112,10 @@ public final class MetadataProbe implements AutoCloseable {
 
     private static MetadataResponse createFailedResponse(Failure failure) {
         return MetadataResponse.newBuilder().setFailure(failure).build();
+    }
+
+    interface Surveyor {
+        StatusSurvey surveyServers() throws LeaseFsException;
     }
 
     private record ResponseListener(CompletableFuture<MetadataResponse> future)

@@ -2,8 +2,10 @@ package io.leasefs.cli.admin;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +21,20 @@ import java.util.stream.Stream;
 public record StatusSurvey(Map<String, MetadataResponse> responsesByAddress) {
     /** An alert and the address of the server that raised it. */
     public record ServerAlert(String address, Alert alert) {}
+
+    /** Throws if the leader does not know the token, or the token may not see the whole status. */
+    public void checkAccess() throws LeaseFsException {
+        for (MetadataResponse response : responsesByAddress.values()) {
+            if (response.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+                throw LeaseFsException.fromFailure(response.getFailure());
+            }
+            if (response.getClusterStatus().getIsRestricted()) {
+                throw LeaseFsException.create(
+                        ErrorCode.PERMISSION_DENIED,
+                        "permission denied: the token is not an admin token, and may not read /");
+            }
+        }
+    }
 
     public List<ClusterStatus> getStatuses() {
         return responsesByAddress.values().stream()

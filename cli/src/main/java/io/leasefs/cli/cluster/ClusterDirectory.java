@@ -8,17 +8,20 @@ import static io.leasefs.cli.node.NodeConfigFiles.FAILURE_DOMAIN;
 import static io.leasefs.cli.node.NodeConfigFiles.METADATA_ADDRESSES;
 import static io.leasefs.cli.node.NodeConfigFiles.NAME;
 import static io.leasefs.cli.node.NodeConfigFiles.STORE;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
 import io.leasefs.cli.cluster.LocalNode.Role;
+import io.leasefs.cli.common.PrivateFiles;
+import io.leasefs.cli.credentials.CredentialsDirectory;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.credentials.Certificates;
+import io.leasefs.protocol.credentials.ClientCredentials;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.transport.TransportSecurity;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +65,29 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
                 ClusterSettings.readFrom(settingsFile, file));
     }
 
+    CredentialsDirectory getCredentials() {
+        return new CredentialsDirectory(path.resolve("credentials"));
+    }
+
+    Path getTokenFile() {
+        return path.resolve("token");
+    }
+
+    /** Returns the root token's configuration, whatever the user has changed in the client configuration file. */
+    ClientConfig loadRootConfig() throws IOException {
+        return ClientConfig.create(
+                        clusterId,
+                        createNodes(Role.METADATA).stream()
+                                .map(LocalNode::getAddress)
+                                .toList())
+                .withToken(Token.readFile(getCredentials().getRootTokenFile()))
+                .withTransportSecurity(
+                        settings.hasTls()
+                                ? TransportSecurity.createTlsClient(Certificates.readCertificates(
+                                        getCredentials().getAuthorityFile()))
+                                : TransportSecurity.LOOPBACK_CLIENT);
+    }
+
     Path getClientConfigFile() {
         return path.resolve("client.properties");
     }
@@ -87,7 +113,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     /** Writes the configuration files of clients and of {@code nodes}. An existing file is kept, with any edits. */
     void writeMissingConfigFiles(List<LocalNode> nodes) throws IOException {
         FileLocks.runWithLock(path.resolve("cluster.lock"), () -> {
-            writeIfMissing(getClientConfigFile(), createClientProperties());
+            writeMissingClientFiles();
             for (LocalNode node : nodes) {
                 writeIfMissing(node.getConfigFile(), createNodeProperties(node));
             }
@@ -101,12 +127,43 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
                 node.checkPortIsFree();
             }
         }
+        createCredentials();
         var properties = new LinkedHashMap<>(Map.of(CLUSTER_ID, clusterId));
         properties.putAll(settings.toProperties());
         writeIfMissing(path.resolve(SETTINGS_FILE_NAME), properties);
     }
 
-    private Map<String, String> createClientProperties() {
+    /** Keeps the credentials of a creation that was interrupted before it saved the settings. */
+    private void createCredentials() throws IOException {
+        CredentialsDirectory credentials = getCredentials();
+        if (Files.exists(credentials.getRootTokenFile())
+                && Files.exists(credentials.getAuthorityFile()) == settings.hasTls()) {
+            return;
+        }
+        if (settings.hasTls()) {
+            credentials.createWithTls(
+                    List.of(PortRange.LOOPBACK_HOST, "localhost"), CredentialsDirectory.DEFAULT_VALIDITY);
+        } else {
+            credentials.createForLoopback();
+        }
+    }
+
+    private void writeMissingClientFiles() throws IOException {
+        String token = Token.readFile(getCredentials().getRootTokenFile()).revealText();
+        if (Files.notExists(getTokenFile())) {
+            PrivateFiles.writeText(getTokenFile(), token + "\n");
+        }
+        Map<String, String> properties = createCommonProperties();
+        properties.put(ClientCredentials.TOKEN, token);
+        if (settings.hasTls()) {
+            properties.put(
+                    ClientCredentials.TLS_CA_FILE,
+                    path.relativize(getCredentials().getAuthorityFile()).toString());
+        }
+        writeIfMissing(getClientConfigFile(), properties);
+    }
+
+    private Map<String, String> createCommonProperties() {
         var properties = new LinkedHashMap<>(Map.of(CLUSTER_ID, clusterId));
         properties.put(
                 METADATA_ADDRESSES,
@@ -115,10 +172,16 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     }
 
     private Map<String, String> createNodeProperties(LocalNode node) {
-        Map<String, String> properties = createClientProperties();
+        Map<String, String> properties = createCommonProperties();
         properties.put(ADDRESS, node.getAddress());
         // Relative, so that a stopped cluster's directory can be moved.
-        Path dataDirectory = node.getConfigFile().resolveSibling("").relativize(node.getDataDirectory());
+        Path configDirectory = node.getConfigFile().resolveSibling("");
+        Path dataDirectory = configDirectory.relativize(node.getDataDirectory());
+        properties.put(
+                NodeCredentials.DIRECTORY_KEY,
+                configDirectory
+                        .relativize(getCredentials().getNodeDirectory(node.getRole().nodeRole))
+                        .toString());
         if (node.getRole() == Role.METADATA) {
             properties.put(DATA_DIRECTORY, dataDirectory.toString());
             properties.putAll(settings.toPolicyProperties());
@@ -136,16 +199,9 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     }
 
     private static void writeIfMissing(Path file, Map<String, String> properties) throws IOException {
-        if (Files.exists(file)) {
-            return;
-        }
-        Path parentDirectory = Files.createDirectories(file.getParent());
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        String text = Joiner.on('\n').withKeyValueSeparator('=').join(properties) + "\n";
-        Files.writeString(temporaryFile, text, CREATE, TRUNCATE_EXISTING, SYNC);
-        Files.move(temporaryFile, file, ATOMIC_MOVE);
-        try (FileChannel channel = FileChannel.open(parentDirectory)) {
-            channel.force(true);
+        if (Files.notExists(file)) {
+            PrivateFiles.writeText(
+                    file, Joiner.on('\n').withKeyValueSeparator('=').join(properties) + "\n");
         }
     }
 }

@@ -26,11 +26,13 @@ public record ClusterSettings(
         int basePort,
         MetadataSettings policy,
         StoreType storeType,
-        int gatewayCount) {
+        int gatewayCount,
+        boolean hasTls) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
     static final String GATEWAYS = "gateways";
+    static final String TLS = "tls";
     static final String DISKS = "disks";
     static final String BASE_PORT = "base.port";
 
@@ -40,7 +42,7 @@ public record ClusterSettings(
 
     /** Has no gateway. {@code cluster start} adds one. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -59,21 +61,23 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withMetadataServerCount(int count) {
-        return new ClusterSettings(count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount);
+        return new ClusterSettings(
+                count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, hasTls);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
-        return new ClusterSettings(metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount);
+        return new ClusterSettings(
+                metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount, hasTls);
     }
 
     public ClusterSettings withDiskCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, count, basePort, policy, storeType, gatewayCount);
+                metadataServerCount, chunkServerCount, count, basePort, policy, storeType, gatewayCount, hasTls);
     }
 
     public ClusterSettings withBasePort(int port) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, port, policy, storeType, gatewayCount);
+                metadataServerCount, chunkServerCount, diskCount, port, policy, storeType, gatewayCount, hasTls);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -114,17 +118,22 @@ public record ClusterSettings(
 
     public ClusterSettings withPolicy(MetadataSettings newPolicy) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType, gatewayCount);
+                metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType, gatewayCount, hasTls);
     }
 
     public ClusterSettings withStoreType(StoreType type) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, policy, type, gatewayCount);
+                metadataServerCount, chunkServerCount, diskCount, basePort, policy, type, gatewayCount, hasTls);
     }
 
     public ClusterSettings withGatewayCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, count);
+                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, count, hasTls);
+    }
+
+    public ClusterSettings withTls(boolean isEnabled) {
+        return new ClusterSettings(
+                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, isEnabled);
     }
 
     static ClusterSettings readFrom(Path path, PropertiesFile file) throws ConfigException {
@@ -136,7 +145,8 @@ public record ClusterSettings(
                     file.getValue(BASE_PORT, Integer::parseInt),
                     NodeConfigFiles.readMetadataSettings(file),
                     file.getValue(NodeConfigFiles.STORE, StoreType::parseName),
-                    file.getValue(GATEWAYS, Integer::parseInt));
+                    file.getValue(GATEWAYS, Integer::parseInt),
+                    file.getValue(TLS, ClusterSettings::parseBoolean));
         } catch (IllegalArgumentException error) {
             throw new ConfigException(path + ": " + error.getMessage());
         }
@@ -148,6 +158,7 @@ public record ClusterSettings(
                 .put(METADATA_SERVERS, Integer.toString(metadataServerCount))
                 .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
                 .put(GATEWAYS, Integer.toString(gatewayCount))
+                .put(TLS, Boolean.toString(hasTls))
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
                 .put(NodeConfigFiles.STORE, storeType.toString())
@@ -167,6 +178,11 @@ public record ClusterSettings(
                 Units.formatDuration(policy.partitionHoldTimeout()),
                 NodeConfigFiles.TRASH_PERIOD,
                 Units.formatDuration(policy.trash().period()));
+    }
+
+    private static boolean parseBoolean(String text) {
+        checkArgument(text.equals("true") || text.equals("false"), "\"%s\" is neither true nor false", text);
+        return Boolean.parseBoolean(text);
     }
 
     private static void checkRange(String name, int value, int minValue, int maxValue) {

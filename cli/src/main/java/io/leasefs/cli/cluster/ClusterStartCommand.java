@@ -65,6 +65,11 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
             description = "The first of one consecutive port per node (default: any free range).")
     Optional<Integer> basePort = Optional.empty();
 
+    @Option(
+            names = "--tls",
+            description = "Encrypt all traffic, as a real deployment does. The gateway then serves HTTPS.")
+    boolean hasTls;
+
     @Override
     LocalCluster openCluster() throws IOException {
         return ClusterDirectory.containsCluster(directory)
@@ -109,7 +114,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     basePort.filter(port -> port != 0).orElse(defaults.basePort()),
                     defaults.policy(),
                     storeName.map(StoreType::parseName).orElse(defaults.storeType()),
-                    gatewayCount.orElse(defaults.gatewayCount()));
+                    gatewayCount.orElse(defaults.gatewayCount()),
+                    hasTls || defaults.hasTls());
             settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
             settings = trashPeriod.map(settings::withTrashPeriod).orElse(settings);
             settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);

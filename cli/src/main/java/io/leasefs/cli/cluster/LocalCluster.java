@@ -10,6 +10,8 @@ import io.leasefs.cli.admin.StatusSurvey;
 import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.cli.credentials.CredentialsDirectory;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
@@ -34,13 +36,16 @@ public final class LocalCluster implements AutoCloseable {
     private final List<LocalNode> metadataServers;
     private final List<LocalNode> chunkServers;
     private final List<LocalNode> gateways;
+    private final ClientConfig rootConfig;
     private final boolean isTemporary;
     private final @Nullable PortRange reservedPorts;
     private final Thread shutdownHook = new Thread(this::destroyOnShutdown, "destroy-cluster");
     private @Nullable MetadataProbe probe;
 
-    private LocalCluster(ClusterDirectory directory, boolean isTemporary, @Nullable PortRange reservedPorts) {
+    private LocalCluster(ClusterDirectory directory, boolean isTemporary, @Nullable PortRange reservedPorts)
+            throws IOException {
         this.directory = directory;
+        this.rootConfig = directory.loadRootConfig();
         this.metadataServers = directory.createNodes(Role.METADATA);
         this.chunkServers = directory.createNodes(Role.CHUNK);
         this.gateways = directory.createNodes(Role.GATEWAY);
@@ -115,6 +120,15 @@ public final class LocalCluster implements AutoCloseable {
         return directory.getClientConfigFile();
     }
 
+    public CredentialsDirectory getCredentials() {
+        return directory.getCredentials();
+    }
+
+    /** Returns the file that holds a copy of the root token. */
+    public Path getTokenFile() {
+        return directory.getTokenFile();
+    }
+
     public ClusterSettings getSettings() {
         return directory.settings();
     }
@@ -133,7 +147,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the URL of the first gateway, without a trailing slash. */
     public Optional<String> findGatewayUrl() {
-        return gateways.stream().findFirst().map(gateway -> "http://" + gateway.getAddress());
+        return gateways.stream()
+                .findFirst()
+                .map(gateway -> (getSettings().hasTls() ? "https://" : "http://") + gateway.getAddress());
     }
 
     public List<LocalNode> getNodes() {
@@ -260,7 +276,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized MetadataProbe getProbe() {
         if (probe == null) {
-            probe = new MetadataProbe(directory.clusterId());
+            probe = new MetadataProbe(rootConfig);
         }
         return probe;
     }

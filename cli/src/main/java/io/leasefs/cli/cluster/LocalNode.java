@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.node.NodeCommand;
+import io.leasefs.protocol.security.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -27,14 +28,15 @@ public final class LocalNode {
     private static final int LOG_TAIL_LINE_COUNT = 5;
 
     public enum Role {
-        METADATA("metadata-server"),
-        CHUNK("chunk-server"),
-        GATEWAY("gateway");
+        METADATA(NodeRole.METADATA_SERVER),
+        CHUNK(NodeRole.CHUNK_SERVER),
+        GATEWAY(NodeRole.GATEWAY);
 
-        private final String commandName;
+        /** Its name is also the name of the command that runs the node. */
+        final NodeRole nodeRole;
 
-        Role(String commandName) {
-            this.commandName = commandName;
+        Role(NodeRole nodeRole) {
+            this.nodeRole = nodeRole;
         }
 
         @Override
@@ -197,7 +199,7 @@ public final class LocalNode {
 
     private ProcessBuilder createProcessBuilder(boolean shouldExitWithCaller) {
         ProcessBuilder builder = Launcher.createProcessBuilder(
-                role.commandName, "--config", getConfigFile().toString());
+                role.nodeRole.toString(), "--config", getConfigFile().toString());
         if (role != Role.GATEWAY) {
             builder.command().add("--format");
         }

@@ -4,6 +4,7 @@ import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.security.Token;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class CommandLines {
         SLF4JBridgeHandler.install();
         return commandLine
                 .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .registerConverter(Duration.class, text -> convertValue(() -> Units.parseDuration(text)))
@@ -49,7 +51,7 @@ public final class CommandLines {
 
     private static int handleUsageError(ParameterException error) {
         CommandLine command = error.getCommandLine();
-        System.err.println("leasefs: " + describeUsageError(error));
+        System.err.println(Token.redactTokens("leasefs: " + describeUsageError(error)));
         if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
             command.usage(System.err);
         } else {

@@ -1,6 +1,7 @@
 package io.leasefs.cli.common;
 
 import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -17,7 +18,7 @@ public final class ErrorMessages {
     private ErrorMessages() {}
 
     public static void printError(Throwable error) {
-        System.err.println("leasefs: " + describeError(error));
+        System.err.println("leasefs: " + Token.redactTokens(describeError(error)));
     }
 
     public static String describeError(Throwable error) {

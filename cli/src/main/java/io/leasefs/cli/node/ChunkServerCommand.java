@@ -3,6 +3,8 @@ package io.leasefs.cli.node;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -13,10 +15,11 @@ public final class ChunkServerCommand extends StorageNodeCommand {
     AutoCloseable startNode(Path configFile) throws IOException {
         ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
         ChunkServerSettings settings = NodeConfigFiles.loadChunkServerSettings(configFile);
+        ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.CHUNK_SERVER);
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
-        ChunkServerNode node = ChunkServerNode.start(config, settings);
+        ChunkServerNode node = ChunkServerNode.start(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
         return node;
     }

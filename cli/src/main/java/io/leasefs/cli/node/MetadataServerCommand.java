@@ -2,6 +2,8 @@ package io.leasefs.cli.node;
 
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -11,10 +13,11 @@ public final class MetadataServerCommand extends StorageNodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
+        ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER);
         if (shouldFormat) {
             MetadataNode.formatStorage(config);
         }
-        MetadataNode node = MetadataNode.start(config);
+        MetadataNode node = MetadataNode.start(config, listener);
         ClassPreloader.startPreloading(MetadataNode.class);
         return node;
     }

@@ -11,6 +11,9 @@ import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.TrashSettings;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.NodeRole;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +43,8 @@ public final class NodeConfigFiles {
             CLUSTER_ID,
             METADATA_ADDRESSES,
             ADDRESS,
+            ListenerConfig.LISTEN_ADDRESS_KEY,
+            NodeCredentials.DIRECTORY_KEY,
             DATA_DIRECTORY,
             CHUNK_SIZE,
             LEASE_TIMEOUT,
@@ -52,6 +57,8 @@ public final class NodeConfigFiles {
             CLUSTER_ID,
             METADATA_ADDRESSES,
             ADDRESS,
+            ListenerConfig.LISTEN_ADDRESS_KEY,
+            NodeCredentials.DIRECTORY_KEY,
             NAME,
             FAILURE_DOMAIN,
             DATA_DIRECTORIES,
@@ -97,6 +104,12 @@ public final class NodeConfigFiles {
                 file.getAddresses(METADATA_ADDRESSES),
                 dataDirectories,
                 file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
+    }
+
+    public static ListenerConfig loadListenerConfig(Path path, NodeRole role) throws ConfigException {
+        PropertiesFile file =
+                PropertiesFile.load(path, role == NodeRole.METADATA_SERVER ? METADATA_SERVER_KEYS : CHUNK_SERVER_KEYS);
+        return ListenerConfig.readFrom(file, role, file.getAddress(ADDRESS));
     }
 
     public static ChunkServerSettings loadChunkServerSettings(Path path) throws ConfigException {

@@ -185,7 +185,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
                     && (haveAllFailed || clock.getElapsedNanos() - call.startNanos > HANDSHAKE_GRACE_NANOS)) {
                 call.fail(LeaseFsException.create(
                         ErrorCode.HANDSHAKE_REJECTED,
-                        "the metadata servers reject this client; check cluster.id and metadata.addresses: %s",
+                        "the metadata servers reject this client; check cluster.id, metadata.addresses and tls.ca.file: %s",
                         describePeers()));
             }
         }

@@ -49,10 +49,7 @@ public final class FileEditor {
         }
         if (file.epoch() != lease.getEpoch() || file.hasEpochEnded(lease.getEpoch())) {
             throw LeaseFsException.create(
-                    LEASE_LOST,
-                    "lease lost: epoch %d of %s has ended",
-                    lease.getEpoch(),
-                    namespace.describeInode(file));
+                    LEASE_LOST, "lease lost: epoch %d of file %d has ended", lease.getEpoch(), file.id());
         }
         return file;
     }

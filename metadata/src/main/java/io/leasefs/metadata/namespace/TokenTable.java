@@ -37,6 +37,10 @@ public final class TokenTable {
             return new TokenEntry(record, List.copyOf(prefixes));
         }
 
+        public boolean coversAllPaths() {
+            return coversPath(FilePath.ROOT);
+        }
+
         public boolean coversPath(FilePath path) {
             for (FilePath prefix : prefixes) {
                 if (path.startsWith(prefix)) {
@@ -55,6 +59,12 @@ public final class TokenTable {
 
     public @Nullable TokenEntry findToken(ByteString secretHash) {
         return entriesByHash.get(secretHash);
+    }
+
+    /** Returns the owner of a session that {@code token} opens. The token was authenticated in this same state. */
+    public ByteString getSessionOwnerHash(ByteString token) {
+        ByteString hash = Token.computeHash(token);
+        return entriesByHash.containsKey(hash) ? hash : ByteString.EMPTY;
     }
 
     /** Returns a view of the tokens whose names follow {@code startAfterName}, in name order. */

@@ -8,6 +8,7 @@ import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.ReadBatcher;
+import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.LeaderContext;
@@ -16,6 +17,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
@@ -75,6 +77,18 @@ public final class Leader implements LeaderContext {
 
     public void describeLifecycle(ClusterStatus.Builder status) {
         lifecycle.describeLifecycle(status);
+    }
+
+    /** Calls back with a success once the applied state is known to hold every committed edit. */
+    public void confirmState(Consumer<MetadataResponse> callback) {
+        readBatcher.awaitReadBarrier(isConfirmed -> {
+            if (!isConfirmed) {
+                callback.accept(Responses.NOT_LEADER);
+                return;
+            }
+            Failure refusal = storage.findServiceRefusal();
+            callback.accept(refusal == null ? Responses.SUCCESS : Responses.wrapFailure(refusal));
+        });
     }
 
     public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {

@@ -65,6 +65,7 @@ final class RequestHandler {
                 editBatcher.proposeEdit(
                         Edit.newBuilder()
                                 .setOpenSession(request.getOpenSession().getDefaultInstanceForType())
+                                .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(request.getToken()))
                                 .build(),
                         response -> callback.accept(addSessionSettings(response)));
             case CLOSE_SESSION_ID ->

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +28,7 @@ class MetadataNodeTest {
 
     @Test
     void refusesUnformattedDirectory() {
-        assertThatThrownBy(() -> MetadataNode.start(createConfig("one", address)))
-                .hasMessageContaining("is not formatted");
+        assertThatThrownBy(() -> startNode(createConfig("one", address))).hasMessageContaining("is not formatted");
     }
 
     @Test
@@ -44,20 +46,25 @@ class MetadataNodeTest {
 
         assertThatThrownBy(() -> MetadataNode.formatStorage(otherConfig))
                 .hasMessageContaining("belongs to cluster one");
-        assertThatThrownBy(() -> MetadataNode.start(otherConfig)).hasMessageContaining("belongs to cluster one");
+        assertThatThrownBy(() -> startNode(otherConfig)).hasMessageContaining("belongs to cluster one");
     }
 
     @Test
     void locksDirectoryUntilClosedAndKeepsItsMembership() throws IOException {
         MetadataNodeConfig config = createConfig("one", address);
         MetadataNode.formatStorage(config);
-        try (var _ = MetadataNode.start(config)) {
+        try (var _ = startNode(config)) {
             MetadataNode.formatStorage(config);
-            assertThatThrownBy(() -> MetadataNode.start(config)).hasMessageContaining("in use by another");
+            assertThatThrownBy(() -> startNode(config)).hasMessageContaining("in use by another");
         }
 
-        assertThatThrownBy(() -> MetadataNode.start(createConfig("one", address.replace("127.0.0.1", "localhost"))))
+        assertThatThrownBy(() -> startNode(createConfig("one", address.replace("127.0.0.1", "localhost"))))
                 .hasMessageContaining("belongs to the group " + address);
-        MetadataNode.start(config).close();
+        startNode(config).close();
+    }
+
+    private static MetadataNode startNode(MetadataNodeConfig config) throws IOException {
+        NodeCredentials credentials = NodeCredentials.createLoopback(Token.generateToken(), Token.generateToken());
+        return MetadataNode.start(config, new ListenerConfig(config.address(), credentials));
     }
 }

@@ -13,6 +13,7 @@ import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.transport.TransportSecurity;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
@@ -66,7 +67,8 @@ final class TestMember implements StorageDevice {
         stateMachine = new ListStateMachine();
         fatalError = null;
         loopPool = new EventLoopPool("test-loop", 1, (_, failure) -> recordFatalError(failure));
-        network = new SocketNetwork(CLUSTER_ID);
+        network = new SocketNetwork(
+                CLUSTER_ID, TransportSecurity.createLoopbackNode(ByteString.copyFromUtf8("node secret")));
         log = new RaftEditLog(new MemberContext(
                 address,
                 configuredAddresses,

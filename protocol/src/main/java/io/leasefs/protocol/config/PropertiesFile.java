@@ -33,6 +33,11 @@ public final class PropertiesFile {
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
 
+    /** Reads a file that a setting names. */
+    public interface FileLoader<T> {
+        T loadFile(Path path) throws IOException;
+    }
+
     private final Path path;
     private final Map<String, String> values = new HashMap<>();
 
@@ -121,6 +126,16 @@ public final class PropertiesFile {
             }
             return elements.build();
         });
+    }
+
+    /** Reads the file or directory that {@code key} names. A relative path is resolved against this file's directory. */
+    public <T> T readReferencedFile(String key, FileLoader<T> loader) throws ConfigException {
+        Path referencedPath = getValue(key, path::resolveSibling);
+        try {
+            return loader.loadFile(referencedPath);
+        } catch (IOException error) {
+            throw createError(key, "is invalid: " + error.getMessage());
+        }
     }
 
     /** Returns an exception with the message "FILE: setting KEY {@code problem}". */

@@ -31,6 +31,17 @@ public interface Connection<M> {
     /** Stops or resumes reading, which pushes back on the peer. Messages already read are still delivered. */
     void setReadEnabled(boolean isEnabled);
 
+    /**
+     * Reports that the peer of an accepted connection has presented a valid token or grant. Until then the transport
+     * accepts little input from it, and closes the connection after a few seconds. Idempotent.
+     */
+    default void markAuthenticated() {}
+
+    /** Returns whether a sent payload is copied, as encryption does, so that even a mapped file occupies memory. */
+    default boolean copiesPayloads() {
+        return false;
+    }
+
     /** Closes the connection. Queued messages may be lost, and the local listener gets no further calls. */
     void close();
 }

@@ -1,5 +1,6 @@
 package io.leasefs.protocol.runtime;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.Message;
 
 /**
@@ -9,9 +10,16 @@ import com.google.protobuf.Message;
  * @param plane selects the transport
  * @param requestPrototype the default instance of what the connecting side sends
  * @param responsePrototype the default instance of what the accepting side sends
+ * @param admitsClients whether requests carry tokens or grants, which the listener checks. Otherwise the transport
+ *     accepts only chunk servers.
  */
 public record Protocol<Q extends Message, R extends Message>(
-        String name, Plane plane, Q requestPrototype, R responsePrototype) {
+        String name, Plane plane, Q requestPrototype, R responsePrototype, boolean admitsClients) {
+
+    public Protocol {
+        Preconditions.checkArgument(
+                admitsClients || plane == Plane.CONTROL, "only the control plane checks a peer's role");
+    }
 
     /** The transport of a protocol. */
     public enum Plane {

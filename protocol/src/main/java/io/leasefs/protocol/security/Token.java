@@ -2,6 +2,7 @@ package io.leasefs.protocol.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.config.ConfigException;
@@ -23,6 +24,10 @@ public final class Token {
     private static final String PREFIX = "leasefs_";
     private static final int SECRET_BYTES = 32;
     private static final Pattern SYNTAX = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
+
+    /** Matches a truncated token too. */
+    private static final Pattern REDACTED_SYNTAX = Pattern.compile(PREFIX + "[0-9a-f]{16,}");
+
     private static final String REDACTED_TEXT = PREFIX + "[redacted]";
 
     private final ByteString bytes;
@@ -42,19 +47,29 @@ public final class Token {
         return SYNTAX.matcher(text).matches() ? new Token(ByteString.copyFrom(text, UTF_8)) : NONE;
     }
 
+    /** Like {@link #fromText}, but throws an {@link IllegalArgumentException} that does not quote {@code text}. */
+    public static Token parse(String text) {
+        Token token = fromText(text);
+        Preconditions.checkArgument(
+                !token.equals(NONE),
+                "expected one token: \"%s\" and %s hexadecimal digits, without quotes or a comment",
+                PREFIX,
+                2 * SECRET_BYTES);
+        return token;
+    }
+
     /** Reads a file that holds one token. Surrounding white space is ignored. */
     public static Token readFile(Path path) throws ConfigException {
-        Token token = fromText(PropertiesFile.readText(path).strip());
-        if (token.equals(NONE)) {
-            throw new ConfigException("%s: expected one token: \"%s\" and %d hexadecimal digits"
-                    .formatted(path, PREFIX, 2 * SECRET_BYTES));
+        try {
+            return parse(PropertiesFile.readText(path).strip());
+        } catch (IllegalArgumentException error) {
+            throw new ConfigException(path + ": " + error.getMessage());
         }
-        return token;
     }
 
     /** Replaces every token in {@code text}, for messages that quote a user's input. */
     public static String redactTokens(String text) {
-        return SYNTAX.matcher(text).replaceAll(REDACTED_TEXT);
+        return REDACTED_SYNTAX.matcher(text).replaceAll(REDACTED_TEXT);
     }
 
     /** Returns the SHA-256 hash of a token's bytes, which identifies it and is not secret. */

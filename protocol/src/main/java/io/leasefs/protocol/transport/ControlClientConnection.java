@@ -9,6 +9,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.wire.ErrorCode;
+import java.net.ConnectException;
 
 /**
  * The connecting end of a control connection. It has its own channel, and so its own socket: no reconnect back-off
@@ -17,6 +18,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 final class ControlClientConnection<Q extends Message, R extends Message> extends ControlConnection<Q, R> {
     private final ClientCall<byte[], byte[]> call;
     private final Runnable channelCloser;
+    private final boolean hasTls;
 
     private volatile boolean isEstablished;
     private long sentBytes;
@@ -26,9 +28,11 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
             Protocol<Q, R> protocol,
             String address,
             ManagedChannel channel,
+            boolean hasTls,
             Runnable channelCloser) {
         super(loop, protocol.responsePrototype(), address);
         this.channelCloser = channelCloser;
+        this.hasTls = hasTls;
         this.call = channel.newCall(
                 MessageBatches.createMethod(protocol.name()),
                 CallOptions.DEFAULT.withOnReadyThreshold(Sockets.HIGH_WATERMARK_BYTES));
@@ -76,14 +80,23 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            String rejection = status.getCause() == null ? null : TransportSecurity.findRejection(status.getCause());
+            if (rejection != null) {
+                receiveClose(ErrorCode.HANDSHAKE_REJECTED, rejection);
+                return;
+            }
             boolean isRejected = status.getCode() == HandshakeInterceptor.REJECTION_CODE
                     || status.getCode() == Status.Code.UNIMPLEMENTED;
+            // That is all that a plaintext client sees of a server with TLS.
+            boolean isClosedBeforeSettings =
+                    !hasTls && !isEstablished && !(status.getCause() instanceof ConnectException);
             String problem = status.getCause() != null
                     ? Throwables.getRootCause(status.getCause()).getMessage()
                     : status.getDescription();
             receiveClose(
                     isRejected ? ErrorCode.HANDSHAKE_REJECTED : ErrorCode.UNAVAILABLE,
-                    problem != null ? problem : "closed by the peer");
+                    (problem != null ? problem : "closed by the peer")
+                            + (isClosedBeforeSettings ? " (a server with TLS needs tls.ca.file)" : ""));
         }
     }
 }

@@ -14,12 +14,16 @@ import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.NettySslContextServerCredentials;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.security.NodeRole;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,10 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Builds the gRPC server and channels. Thread-safe. TLS and peer authentication belong in the two credentials
- * arguments here, and in {@link HandshakeInterceptor}.
- */
+/** Builds the gRPC server and channels. Thread-safe. */
 final class ControlPlane implements AutoCloseable {
     private static final int MAX_IO_THREAD_COUNT = 4;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 2 << 20;
@@ -49,13 +50,17 @@ final class ControlPlane implements AutoCloseable {
     private static final long CHANNEL_KEEPALIVE_SECONDS = 10;
 
     private final HandshakeInterceptor handshakeInterceptor;
+    private final TransportSecurity security;
+    private final UnauthenticatedSockets unauthenticatedSockets;
     private final List<Acceptor<?, ?>> acceptors = new ArrayList<>();
     private final Set<ManagedChannel> channels = ConcurrentHashMap.newKeySet();
 
     private @Nullable EventLoopGroup ioGroup;
     private @Nullable Server server;
 
-    ControlPlane(String clusterId) {
+    ControlPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets) {
+        this.security = security;
+        this.unauthenticatedSockets = unauthenticatedSockets;
         this.handshakeInterceptor = new HandshakeInterceptor(clusterId);
     }
 
@@ -72,14 +77,19 @@ final class ControlPlane implements AutoCloseable {
         if (server != null) {
             throw new IllegalStateException("the control plane is already bound");
         }
+        var authenticator = new PeerAuthenticator(security, unauthenticatedSockets, acceptors);
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(MessageBatches.SERVICE_NAME);
         for (Acceptor<?, ?> acceptor : acceptors) {
             service.addMethod(
                     MessageBatches.createMethod(acceptor.protocol().name()),
-                    (call, headers) -> ControlServerConnection.acceptCall(acceptor, call));
+                    (call, headers) -> ControlServerConnection.acceptCall(acceptor, call, authenticator));
         }
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, InsecureServerCredentials.create())
-                .channelFactory(Sockets.getServerChannelFactory())
+        SslContext tlsContext = security.getServerContext();
+        var credentials = tlsContext == null
+                ? InsecureServerCredentials.create()
+                : NettySslContextServerCredentials.create(tlsContext);
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
+                .channelFactory(unauthenticatedSockets::createServerChannel)
                 .bossEventLoopGroup(getIoGroup())
                 .workerEventLoopGroup(getIoGroup())
                 .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -95,6 +105,7 @@ final class ControlPlane implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 .addService(service.build())
                 .addServices(extraServices)
+                .intercept(authenticator)
                 .intercept(handshakeInterceptor);
         Sockets.setOptions(builder::withChildOption);
         server = builder.build().start();
@@ -105,7 +116,7 @@ final class ControlPlane implements AutoCloseable {
         ManagedChannel channel = createChannelBuilder(address, loop.getIoLoop()).build();
         channels.add(channel);
         var connection = new ControlClientConnection<>(
-                loop, protocol, address, channel, () -> channels.remove(channel.shutdownNow()));
+                loop, protocol, address, channel, security.hasTls(), () -> channels.remove(channel.shutdownNow()));
         connection.attachListener(unused -> listener);
         connection.startCall();
         return connection;
@@ -151,13 +162,17 @@ final class ControlPlane implements AutoCloseable {
 
     private NettyChannelBuilder createChannelBuilder(String address, EventLoopGroup group) {
         InetSocketAddress socketAddress = Sockets.parseAddress(address);
-        var credentials = InsecureChannelCredentials.create();
+        SslContext tlsContext = security.getClientContext();
+        var credentials = tlsContext == null
+                ? InsecureChannelCredentials.create()
+                : NettySslContextChannelCredentials.create(tlsContext);
         // gRPC resolves a host name on a thread of its own.
         NettyChannelBuilder builder = socketAddress.isUnresolved()
                 ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
                 : NettyChannelBuilder.forAddress(socketAddress, credentials);
         Sockets.setOptions(builder::withOption);
-        return builder.channelFactory(Sockets.getChannelFactory())
+        return builder.channelFactory(security::createClientChannel)
+                .overrideAuthority(NodeRole.METADATA_SERVER.getDnsName())
                 .eventLoopGroup(group)
                 .directExecutor()
                 .proxyDetector(target -> null)
@@ -165,7 +180,9 @@ final class ControlPlane implements AutoCloseable {
                 .disableServiceConfigLookUp()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
-                .intercept(handshakeInterceptor.createClientInterceptor());
+                .intercept(
+                        handshakeInterceptor.createClientInterceptor(),
+                        PeerAuthenticator.createClientInterceptor(security));
     }
 
     private synchronized EventLoopGroup getIoGroup() {

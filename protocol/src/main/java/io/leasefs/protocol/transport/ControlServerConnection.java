@@ -11,17 +11,21 @@ import java.util.concurrent.RejectedExecutionException;
 /** The accepting end of a control connection. */
 final class ControlServerConnection<Q extends Message, R extends Message> extends ControlConnection<R, Q> {
     private final ServerCall<byte[], byte[]> call;
+    private final PeerAuthenticator authenticator;
+    private boolean isAuthenticated;
 
-    private ControlServerConnection(NettyEventLoop loop, Q requestPrototype, ServerCall<byte[], byte[]> call) {
+    private ControlServerConnection(
+            NettyEventLoop loop, Q requestPrototype, ServerCall<byte[], byte[]> call, PeerAuthenticator authenticator) {
         super(loop, requestPrototype, String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
         this.call = call;
+        this.authenticator = authenticator;
     }
 
     /** Starts a connection for {@code call}. Runs on gRPC's thread. */
     static <Q extends Message, R extends Message> ServerCall.Listener<byte[]> acceptCall(
-            Acceptor<Q, R> acceptor, ServerCall<byte[], byte[]> call) {
+            Acceptor<Q, R> acceptor, ServerCall<byte[], byte[]> call, PeerAuthenticator authenticator) {
         var connection = new ControlServerConnection<Q, R>(
-                acceptor.pickLoop(), acceptor.protocol().requestPrototype(), call);
+                acceptor.pickLoop(), acceptor.protocol().requestPrototype(), call, authenticator);
         call.setOnReadyThreshold(Sockets.HIGH_WATERMARK_BYTES);
         call.sendHeaders(new Metadata());
         call.request(WINDOW_BATCH_COUNT);
@@ -30,6 +34,14 @@ final class ControlServerConnection<Q extends Message, R extends Message> extend
             connection.closeTransport();
         }
         return connection.new CallEvents();
+    }
+
+    @Override
+    public void markAuthenticated() {
+        if (!isAuthenticated) {
+            isAuthenticated = true;
+            authenticator.markAuthenticated(call);
+        }
     }
 
     @Override

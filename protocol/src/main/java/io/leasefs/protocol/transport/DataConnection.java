@@ -12,6 +12,8 @@ import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,8 +32,12 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     private static final int PREFIX_BYTES = 8;
     private static final int HEADER_BUFFER_BYTES = 1024;
 
+    /** Above every request that carries a grant. */
+    private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
+
     private final Channel channel;
     private final ReceiveBuffer receiveBuffer;
+    private final boolean hasTls;
 
     /** What the peer's handshake must match; null once it has been verified. */
     private @Nullable Handshake expectedHandshake;
@@ -42,6 +48,9 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     /** Null on the connecting side, whose own requests bound what it receives. */
     private @Nullable FrameReservation reservation;
 
+    /** Null on the connecting side, and once the peer is authenticated. */
+    private @Nullable Runnable authenticationHandler;
+
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
             NettyEventLoop loop,
@@ -51,18 +60,36 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
             @Nullable Handshake expectedHandshake) {
         super(loop, receivedPrototype, peerAddress, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
         this.channel = channel;
-        this.receiveBuffer = channel.config().getRecvByteBufAllocator();
+        this.receiveBuffer = channel.attr(ReceiveBuffer.ATTRIBUTE).get();
+        this.hasTls = channel.pipeline().get(SslHandler.class) != null;
         this.expectedHandshake = expectedHandshake;
         channel.pipeline().addLast(new ChannelEvents());
     }
 
-    /** Charges incomplete frames to {@code budget}, and fails the connection if it is exhausted. */
-    void limitFrames(SharedByteBudget budget) {
+    /**
+     * Accepts only small frames until {@link #markAuthenticated} runs {@code authenticationHandler}. Then charges
+     * incomplete frames to {@code budget}, and fails the connection if it is exhausted.
+     */
+    void limitFrames(SharedByteBudget budget, Runnable authenticationHandler) {
+        this.authenticationHandler = authenticationHandler;
         reservation = new FrameReservation(
                 budget,
                 loop,
                 channel.config()::isAutoRead,
                 () -> failConnection(ErrorCode.UNAVAILABLE, "the peer does not complete its frame"));
+    }
+
+    @Override
+    public void markAuthenticated() {
+        if (authenticationHandler != null) {
+            authenticationHandler.run();
+            authenticationHandler = null;
+        }
+    }
+
+    @Override
+    public boolean copiesPayloads() {
+        return hasTls;
     }
 
     @Override
@@ -98,7 +125,14 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     }
 
     private void writePayload(ByteBuf payload) {
-        if (payload.readableBytes() >= Protocols.MIN_SENDFILE_BYTES) {
+        if (hasTls && reservation != null) {
+            // A server charges a response to its memory budget until the payload is released, so that must wait for the
+            // ciphertext.
+            payload.retain();
+            channel.write(payload.retainedSlice()).addListener(write -> payload.release());
+            return;
+        }
+        if (!hasTls && payload.readableBytes() >= Protocols.MIN_SENDFILE_BYTES) {
             if (payload instanceof MappedRange range) {
                 channel.write(range.createRegion(), channel.voidPromise());
                 return;
@@ -128,6 +162,11 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         pendingHeaders = null;
         releaseFrame();
         channel.close();
+    }
+
+    /** Returns whether a socket or its peer caused {@code error}. The TLS handler wraps what it throws on bad input. */
+    static boolean isPeerFailure(Throwable error) {
+        return error instanceof IOException || error instanceof DecoderException;
     }
 
     /** Delivers every complete frame in the receive buffer. */
@@ -169,7 +208,9 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         }
         long messageLength = input.getUnsignedInt(input.readerIndex());
         long payloadLength = input.getUnsignedInt(input.readerIndex() + Integer.BYTES);
-        if (messageLength > Protocols.MAX_MESSAGE_BYTES || payloadLength > Protocols.MAX_MESSAGE_PAYLOAD_BYTES) {
+        if (messageLength > Protocols.MAX_MESSAGE_BYTES
+                || payloadLength > Protocols.MAX_MESSAGE_PAYLOAD_BYTES
+                || (authenticationHandler != null && messageLength + payloadLength > MAX_UNAUTHENTICATED_FRAME_BYTES)) {
             throw LeaseFsException.create(
                     ErrorCode.UNAVAILABLE,
                     "received an oversized frame: messageLength %d, payloadLength %d",
@@ -218,6 +259,8 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     }
 
     private final class ChannelEvents extends ChannelInboundHandlerAdapter {
+        private final Runnable frameDecoder = DataConnection.this::decodeFrames;
+
         @Override
         public void channelActive(ChannelHandlerContext context) {
             flushMessages();
@@ -225,9 +268,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object buffer) {
-            // This is a second reference to the receive buffer's bytes.
-            ReferenceCountUtil.release(buffer);
-            decodeFrames();
+            receiveBuffer.receiveBytes((ByteBuf) buffer, frameDecoder);
         }
 
         @Override
@@ -255,7 +296,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-            if (!(error instanceof IOException)) {
+            if (!isPeerFailure(error)) {
                 loop.reportException(error);
             }
             failConnection(error);

@@ -4,16 +4,13 @@ import com.google.protobuf.Message;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
-import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +24,7 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
     private final SharedByteBudget frameBudget;
     private final String peerAddress;
     private final ReceiveBuffer receiveBuffer;
-    private final Future<?> timeout;
+    private final UnauthenticatedSockets unauthenticatedSockets;
 
     private boolean isAccepted;
     private boolean isRejected;
@@ -37,25 +34,28 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
             String clusterId,
             Map<String, Acceptor<?, ?>> acceptors,
             SharedByteBudget frameBudget,
-            long timeoutMillis) {
+            UnauthenticatedSockets unauthenticatedSockets) {
         this.frameBudget = frameBudget;
         this.channel = channel;
         this.clusterId = clusterId;
         this.acceptors = acceptors;
         this.peerAddress = NetUtil.toSocketAddressString(channel.remoteAddress());
-        this.receiveBuffer = channel.config().getRecvByteBufAllocator();
-        this.timeout = channel.eventLoop().schedule(() -> channel.close(), timeoutMillis, TimeUnit.MILLISECONDS);
+        this.receiveBuffer = channel.attr(ReceiveBuffer.ATTRIBUTE).get();
+        this.unauthenticatedSockets = unauthenticatedSockets;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object buffer) {
-        ReferenceCountUtil.release(buffer);
+        receiveBuffer.receiveBytes((ByteBuf) buffer, this::handleInput);
+    }
+
+    private void handleInput() {
         try {
             if (!isAccepted && !isRejected) {
                 readHandshake();
             }
         } catch (LeaseFsException error) {
-            LOGGER.warn("Rejected a data connection from {}: {}", peerAddress, error.getMessage());
+            LOGGER.debug("Rejected a data connection from {}: {}", peerAddress, error.getMessage());
             isRejected = true;
             // A close with unread input would reset the connection, and the peer could lose the answer.
             channel.writeAndFlush(new Handshake(clusterId, "").encode()).addListener(write -> channel.shutdownOutput());
@@ -67,7 +67,6 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
-        timeout.cancel(false);
         if (!isAccepted) {
             receiveBuffer.releaseBytes();
         }
@@ -75,7 +74,7 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (!(error instanceof IOException)) {
+        if (!DataConnection.isPeerFailure(error)) {
             LOGGER.error("Failed to accept a data connection from {}", peerAddress, error);
         }
         channel.close();
@@ -94,7 +93,6 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
         }
         NettyEventLoop loop = acceptor.pickLoop();
         isAccepted = true;
-        timeout.cancel(false);
         channel.config().setAutoRead(false);
         channel.writeAndFlush(response.encode()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         channel.deregister().addListener(deregistration -> {
@@ -113,7 +111,9 @@ final class DataHandshakeHandler extends ChannelInboundHandlerAdapter {
             channel.pipeline().remove(this);
             var connection =
                     new DataConnection<R, Q>(loop, acceptor.protocol().requestPrototype(), peerAddress, channel, null);
-            connection.limitFrames(frameBudget);
+            connection.limitFrames(
+                    frameBudget,
+                    () -> unauthenticatedSockets.markAuthenticated(channel.localAddress(), channel.remoteAddress()));
             connection.setReadEnabled(true);
             connection.attachListener(acceptor.listenerFactory());
             connection.decodeFrames();

@@ -5,17 +5,23 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.runtime.SharedByteBudget;
+import io.leasefs.protocol.security.NodeRole;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FileRegion;
 import io.netty.channel.MessageSizeEstimator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,6 +51,8 @@ final class DataPlane implements AutoCloseable {
 
     private final SharedByteBudget frameBudget = new SharedByteBudget(FRAME_BUDGET_BYTES);
     private final String clusterId;
+    private final TransportSecurity security;
+    private final UnauthenticatedSockets unauthenticatedSockets;
     private final Map<String, Acceptor<?, ?>> acceptors = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
@@ -57,7 +65,9 @@ final class DataPlane implements AutoCloseable {
 
     private @Nullable EventLoopPool acceptPool;
 
-    DataPlane(String clusterId) {
+    DataPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets) {
+        this.security = security;
+        this.unauthenticatedSockets = unauthenticatedSockets;
         this.clusterId = clusterId;
         resolver.allowCoreThreadTimeOut(true);
     }
@@ -66,22 +76,25 @@ final class DataPlane implements AutoCloseable {
         acceptors.put(acceptor.protocol().name(), acceptor);
     }
 
-    synchronized void bindAddress(InetSocketAddress address, long handshakeTimeoutMillis) throws IOException {
+    synchronized void bindAddress(InetSocketAddress address) throws IOException {
         if (acceptPool == null) {
             acceptPool = new EventLoopPool("leasefs-accept", 1);
         }
         ChannelFuture binding = new ServerBootstrap()
                 .group(NettyEventLoop.castLoop(acceptPool.getLoops().get(0)).getIoLoop())
-                .channelFactory(Sockets.getServerChannelFactory())
+                .channelFactory((ChannelFactory<ServerSocketChannel>) unauthenticatedSockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        initializeChannel(channel);
+                        SslContext tlsContext = security.getServerContext();
+                        initializeChannel(
+                                channel,
+                                tlsContext == null ? null : tlsContext.newHandler(PooledByteBufAllocator.DEFAULT));
                         Sockets.tuneForPeer(channel, channel.remoteAddress());
                         channel.pipeline()
                                 .addLast(new DataHandshakeHandler(
-                                        channel, clusterId, acceptors, frameBudget, handshakeTimeoutMillis));
+                                        channel, clusterId, acceptors, frameBudget, unauthenticatedSockets));
                     }
                 })
                 .bind(address)
@@ -127,29 +140,36 @@ final class DataPlane implements AutoCloseable {
 
     private SocketChannel createChannel(NettyEventLoop loop) throws IOException {
         try {
-            SocketChannel channel = Sockets.getChannelFactory().newChannel();
+            SocketChannel channel = security.createClientChannel();
             // Registration completes before it returns, because this is the loop's thread.
             Throwable registrationError = loop.getIoLoop().register(channel).cause();
             if (registrationError != null) {
                 throw new IOException("cannot register a socket: " + registrationError, registrationError);
             }
-            initializeChannel(channel);
+            SslContext tlsContext = security.getClientContext();
+            initializeChannel(
+                    channel,
+                    tlsContext == null
+                            ? null
+                            : tlsContext.newHandler(
+                                    PooledByteBufAllocator.DEFAULT, NodeRole.CHUNK_SERVER.getDnsName(), -1));
             return channel;
         } catch (ChannelException error) {
             throw new IOException("cannot open a socket: " + error.getMessage(), error);
         }
     }
 
-    /**
-     * Prepares a socket of either direction. TLS and peer authentication belong here: their handler goes first in
-     * the pipeline, and appends its plaintext to the {@link ReceiveBuffer} in place of the socket.
-     */
-    private void initializeChannel(SocketChannel channel) {
+    /** Prepares a socket of either direction. */
+    private void initializeChannel(SocketChannel channel, @Nullable SslHandler tlsHandler) {
         Sockets.setOptions(channel.config()::setOption);
-        channel.config()
-                .setWriteBufferWaterMark(WATERMARKS)
-                .setMessageSizeEstimator(SIZE_ESTIMATOR)
-                .setRecvByteBufAllocator(new ReceiveBuffer());
+        channel.config().setWriteBufferWaterMark(WATERMARKS).setMessageSizeEstimator(SIZE_ESTIMATOR);
+        var receiveBuffer = new ReceiveBuffer();
+        channel.attr(ReceiveBuffer.ATTRIBUTE).set(receiveBuffer);
+        if (tlsHandler == null) {
+            channel.config().setRecvByteBufAllocator(receiveBuffer);
+        } else {
+            channel.pipeline().addLast(tlsHandler);
+        }
         channels.add(channel);
         channel.closeFuture().addListener(closure -> channels.remove(channel));
     }

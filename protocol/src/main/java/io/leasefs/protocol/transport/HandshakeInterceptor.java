@@ -44,9 +44,13 @@ final class HandshakeInterceptor implements ServerInterceptor {
             }
             handshake.verifyPeer(peerHandshake);
         } catch (LeaseFsException error) {
-            call.close(REJECTION_CODE.toStatus().withDescription(error.getMessage()), new Metadata());
-            return new ServerCall.Listener<>() {};
+            return rejectCall(call, error.getFailure().getMessage());
         }
         return next.startCall(call, headers);
+    }
+
+    static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, String reason) {
+        call.close(REJECTION_CODE.toStatus().withDescription(reason), new Metadata());
+        return new ServerCall.Listener<>() {};
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.AttributeKey;
 
 /**
  * The received, undecoded bytes of one data connection. As the channel's receive allocator it makes each socket
@@ -14,6 +15,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
  * no buffer. Consumed bytes are never overwritten, since listeners retain slices of them.
  */
 final class ReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
+    static final AttributeKey<ReceiveBuffer> ATTRIBUTE = AttributeKey.valueOf(ReceiveBuffer.class, "instance");
+
     private static final int DEFAULT_CAPACITY_BYTES = 64 << 10;
     private static final int LARGE_FRAME_BYTES = 16 << 10;
     private static final int LOOKAHEAD_BYTES = 256;
@@ -37,6 +40,25 @@ final class ReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
     /** Sets the length of the incomplete frame at the reader index, or 0 if it is unknown. */
     void setFrameLength(int frameLength) {
         this.frameLength = frameLength;
+    }
+
+    /** Adds and releases a buffer that the channel's pipeline delivered, and runs {@code decoder} after each part. */
+    @SuppressWarnings("ReferenceEquality") // A plaintext socket delivers a second reference to this very buffer.
+    void receiveBytes(ByteBuf input, Runnable decoder) {
+        if (input == bytes) {
+            input.release();
+            decoder.run();
+            return;
+        }
+        try {
+            while (input.isReadable()) {
+                ensureCapacity(input.alloc());
+                bytes.writeBytes(input, Math.min(input.readableBytes(), bytes.writableBytes()));
+                decoder.run();
+            }
+        } finally {
+            input.release();
+        }
     }
 
     /** Consumes {@code length} bytes. The caller releases the result. */

@@ -136,6 +136,11 @@ abstract class SocketConnection<S extends Message, R extends Message> implements
     }
 
     final void failConnection(Throwable error) {
+        String rejection = TransportSecurity.findRejection(error);
+        if (rejection != null) {
+            failConnection(ErrorCode.HANDSHAKE_REJECTED, rejection);
+            return;
+        }
         failConnection(
                 error instanceof LeaseFsException failure ? failure.getCode() : ErrorCode.UNAVAILABLE,
                 error.getMessage() != null ? error.getMessage() : error.toString());

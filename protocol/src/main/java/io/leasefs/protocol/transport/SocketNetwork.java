@@ -24,23 +24,23 @@ import java.util.function.Supplier;
 public final class SocketNetwork implements Network, AutoCloseable {
     private final DataPlane dataPlane;
     private final ControlPlane controlPlane;
-    private final long handshakeTimeoutMillis;
+    private final TransportSecurity security;
 
     private volatile boolean isClosed;
 
     /** Creates a network that talks only to processes with the same {@code clusterId}. It starts no thread. */
-    public SocketNetwork(String clusterId) {
-        this(clusterId, Sockets.HANDSHAKE_TIMEOUT_MILLIS);
+    public SocketNetwork(String clusterId, TransportSecurity security) {
+        this(clusterId, security, Sockets.HANDSHAKE_TIMEOUT_MILLIS);
     }
 
-    SocketNetwork(String clusterId, long handshakeTimeoutMillis) {
+    SocketNetwork(String clusterId, TransportSecurity security, long handshakeTimeoutMillis) {
         Preconditions.checkArgument(
                 clusterId.getBytes(UTF_8).length <= Handshake.MAX_NAME_BYTES,
                 "clusterId is longer than %s bytes of UTF-8",
                 Handshake.MAX_NAME_BYTES);
-        this.dataPlane = new DataPlane(clusterId);
-        this.controlPlane = new ControlPlane(clusterId);
-        this.handshakeTimeoutMillis = handshakeTimeoutMillis;
+        this.dataPlane = new DataPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis));
+        this.controlPlane = new ControlPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis));
+        this.security = security;
     }
 
     @Override
@@ -79,7 +79,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     /** Serves the data protocols given to {@link #listen} at {@code address}. Blocks until the port is bound. */
     public void bindDataPlane(String address) throws IOException {
         try {
-            dataPlane.bindAddress(Sockets.resolveAddress(Sockets.parseAddress(address)), handshakeTimeoutMillis);
+            dataPlane.bindAddress(security.resolveListenAddress(address));
         } catch (IOException error) {
             throw createBindException(address, error);
         }
@@ -89,12 +89,12 @@ public final class SocketNetwork implements Network, AutoCloseable {
      * Serves the control protocols already given to {@link #listen} at {@code address}. Blocks until the port is
      * bound.
      *
-     * @param extraServices are served behind the same cluster id check; their handlers run on I/O threads and must
+     * @param extraServices are served only to metadata servers; their handlers run on I/O threads and must
      *     not block
      */
     public void bindControlPlane(String address, List<ServerServiceDefinition> extraServices) throws IOException {
         try {
-            controlPlane.bindAddress(Sockets.resolveAddress(Sockets.parseAddress(address)), extraServices);
+            controlPlane.bindAddress(security.resolveListenAddress(address), extraServices);
         } catch (IOException error) {
             throw createBindException(address, error);
         }

@@ -26,20 +26,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The contract of a connection, which both planes must meet. */
+/** The contract of a connection, which both planes must meet with and without TLS. */
 @ParameterizedClass
-@EnumSource(Plane.class)
+@CsvSource({"CONTROL, false", "CONTROL, true", "DATA, false", "DATA, true"})
 final class ConnectionTest {
-    @Parameter
+    @Parameter(0)
     Plane plane;
+
+    @Parameter(1)
+    boolean hasTls;
 
     private LoopbackFixture fixture;
 
     @BeforeEach
     void startServer() throws IOException {
-        fixture = new LoopbackFixture(plane);
+        fixture = new LoopbackFixture(plane, hasTls);
     }
 
     @AfterEach
@@ -172,7 +175,7 @@ final class ConnectionTest {
 
     @Test
     void refusesToBindPortInUse() {
-        try (var network = new SocketNetwork(LoopbackFixture.CLUSTER_ID)) {
+        try (var network = new SocketNetwork(LoopbackFixture.CLUSTER_ID, fixture.serverSecurity)) {
             assertThatThrownBy(() -> network.bindDataPlane(fixture.address))
                     .hasMessageContaining("cannot listen on " + fixture.address);
             assertThatThrownBy(() -> network.bindControlPlane(fixture.address, List.of()))
@@ -182,7 +185,7 @@ final class ConnectionTest {
 
     @Test
     void rejectsOtherClusterId() throws Exception {
-        try (var network = new SocketNetwork("other-cluster")) {
+        try (var network = new SocketNetwork("other-cluster", fixture.clientSecurity)) {
             Endpoint client = fixture.connectClient(network, fixture.protocol, fixture.address);
             client.sendMessage(createMessage(0, 1 << 20));
             Failure cause = takeElement(client.closeCauses);

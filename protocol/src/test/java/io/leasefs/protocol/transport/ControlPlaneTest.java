@@ -39,8 +39,8 @@ final class ControlPlaneTest {
 
     @Test
     void checksClusterIdOfExtraServices() throws IOException {
-        try (var network = new SocketNetwork(CLUSTER_ID);
-                var otherNetwork = new SocketNetwork("other-cluster")) {
+        try (var network = new SocketNetwork(CLUSTER_ID, LoopbackFixture.LOOPBACK_NODE);
+                var otherNetwork = new SocketNetwork("other-cluster", LoopbackFixture.LOOPBACK_NODE)) {
             String address = LoopbackFixture.bindFreePort(target -> network.bindControlPlane(target, ECHO_SERVICES));
             assertThat(callEcho(network.createControlChannel(address))).isEqualTo(REQUEST);
             assertThatThrownBy(() -> callEcho(otherNetwork.createControlChannel(address)))
@@ -51,10 +51,10 @@ final class ControlPlaneTest {
     @Test
     void sharedChannelReachesRestartedServerAtFirstCall() throws IOException {
         String address;
-        try (var network = new SocketNetwork(CLUSTER_ID)) {
+        try (var network = new SocketNetwork(CLUSTER_ID, LoopbackFixture.LOOPBACK_NODE)) {
             address = LoopbackFixture.bindFreePort(target -> network.bindControlPlane(target, ECHO_SERVICES));
         }
-        try (var network = new SocketNetwork(CLUSTER_ID)) {
+        try (var network = new SocketNetwork(CLUSTER_ID, LoopbackFixture.LOOPBACK_NODE)) {
             ManagedChannel channel = network.createControlChannel(address);
             for (int attempt = 0; attempt < 10; attempt++) {
                 assertThatThrownBy(() -> callEcho(channel)).hasMessageContaining("UNAVAILABLE");

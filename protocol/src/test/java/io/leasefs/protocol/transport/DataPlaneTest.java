@@ -103,18 +103,21 @@ final class DataPlaneTest {
     void keepsRetainedPayloadsIntactAndReleasesSentOnes() throws Exception {
         BlockingQueue<ByteBuf> retainedPayloads = new LinkedBlockingQueue<>();
         var protocol = LoopbackFixture.createProtocol("second", Plane.DATA);
-        fixture.serverNetwork.listen(protocol, () -> fixture.clientLoop, connection -> new ConnectionListener<>() {
-            @Override
-            public void onMessage(BytesValue message, ByteBuf payload) {
-                assertThat(NettyEventLoop.castLoop(fixture.clientLoop)
-                                .getIoLoop()
-                                .inEventLoop())
-                        .isTrue();
-                retainedPayloads.add(payload.retain());
-            }
+        fixture.serverNetwork.listen(protocol, () -> fixture.clientLoop, connection -> {
+            connection.markAuthenticated();
+            return new ConnectionListener<>() {
+                @Override
+                public void onMessage(BytesValue message, ByteBuf payload) {
+                    assertThat(NettyEventLoop.castLoop(fixture.clientLoop)
+                                    .getIoLoop()
+                                    .inEventLoop())
+                            .isTrue();
+                    retainedPayloads.add(payload.retain());
+                }
 
-            @Override
-            public void onClose(Failure cause) {}
+                @Override
+                public void onClose(Failure cause) {}
+            };
         });
         List<byte[]> payloads = new ArrayList<>(List.of(generateBytes(Protocols.MAX_MESSAGE_PAYLOAD_BYTES)));
         for (int index = 0; index < 500; index++) {
@@ -250,7 +253,7 @@ final class DataPlaneTest {
 
     @Test
     void closesSilentConnector() throws Exception {
-        try (var network = new SocketNetwork(CLUSTER_ID, 50);
+        try (var network = new SocketNetwork(CLUSTER_ID, LoopbackFixture.LOOPBACK_NODE, 50);
                 Socket socket = openSocket(LoopbackFixture.bindFreePort(network::bindDataPlane))) {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }

@@ -2,6 +2,7 @@ package io.leasefs.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -25,17 +26,23 @@ import java.util.function.Supplier;
 final class LoopbackFixture implements AutoCloseable {
     static final String CLUSTER_ID = "test-cluster";
     static final long TIMEOUT_SECONDS = 60;
+    static final TransportSecurity LOOPBACK_NODE =
+            TransportSecurity.createLoopbackNode(ByteString.copyFromUtf8("node secret"));
 
     final BlockingQueue<Throwable> uncaughtExceptions = new LinkedBlockingQueue<>();
     final EventLoopPool pool = new EventLoopPool("test", 2, (thread, error) -> uncaughtExceptions.add(error));
     final EventLoop clientLoop = pool.getLoops().get(0);
     final EventLoop serverLoop = pool.getLoops().get(1);
-    final SocketNetwork clientNetwork = new SocketNetwork(CLUSTER_ID);
+    final SocketNetwork clientNetwork;
+    final TransportSecurity serverSecurity;
+    final TransportSecurity clientSecurity;
     final BlockingQueue<Endpoint> acceptedEndpoints = new LinkedBlockingQueue<>();
     final Protocol<BytesValue, BytesValue> protocol;
     final String address;
+    final long handshakeTimeoutMillis;
 
     SocketNetwork serverNetwork;
+    volatile boolean authenticatesPeers = true;
 
     /** A binding of a port. */
     interface Binder {
@@ -46,12 +53,33 @@ final class LoopbackFixture implements AutoCloseable {
     record Received(BytesValue message, byte[] payload) {}
 
     LoopbackFixture(Plane plane) throws IOException {
+        this(plane, false);
+    }
+
+    LoopbackFixture(Plane plane, boolean hasTls) throws IOException {
+        this(
+                plane,
+                hasTls ? TestAuthority.CLUSTER.createNode(TestAuthority.getServerRole(plane)) : LOOPBACK_NODE,
+                hasTls ? TestAuthority.CLUSTER.createClient() : TransportSecurity.LOOPBACK_CLIENT,
+                Sockets.HANDSHAKE_TIMEOUT_MILLIS);
+    }
+
+    LoopbackFixture(
+            Plane plane,
+            TransportSecurity serverSecurity,
+            TransportSecurity clientSecurity,
+            long handshakeTimeoutMillis)
+            throws IOException {
+        this.serverSecurity = serverSecurity;
+        this.clientSecurity = clientSecurity;
+        this.handshakeTimeoutMillis = handshakeTimeoutMillis;
+        clientNetwork = new SocketNetwork(CLUSTER_ID, clientSecurity);
         protocol = createProtocol("test", plane);
         address = bindFreePort(this::startServer);
     }
 
     static Protocol<BytesValue, BytesValue> createProtocol(String name, Plane plane) {
-        return new Protocol<>(name, plane, BytesValue.getDefaultInstance(), BytesValue.getDefaultInstance());
+        return new Protocol<>(name, plane, BytesValue.getDefaultInstance(), BytesValue.getDefaultInstance(), true);
     }
 
     /** Binds a random port below the ephemeral range, and returns its address. */
@@ -93,10 +121,13 @@ final class LoopbackFixture implements AutoCloseable {
         if (serverNetwork != null) {
             serverNetwork.close();
         }
-        serverNetwork = new SocketNetwork(CLUSTER_ID);
+        serverNetwork = new SocketNetwork(CLUSTER_ID, serverSecurity, handshakeTimeoutMillis);
         serverNetwork.listen(protocol, () -> serverLoop, connection -> {
             var endpoint = new Endpoint(serverLoop);
             endpoint.connection = connection;
+            if (authenticatesPeers) {
+                connection.markAuthenticated();
+            }
             acceptedEndpoints.add(endpoint);
             return endpoint;
         });

@@ -110,6 +110,7 @@ public final class ReplicaInspector {
                         .setFileId(chunkId.fileId())
                         .setChunkIndex(chunkId.chunkIndex())
                         .setVersion(version)
+                        .setGrant(SimulatedCredentials.signReadGrant(chunkId.fileId()))
                         .setOffset(offset)
                         .setLength((int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES))
                         .build());

@@ -133,7 +133,8 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 process.getAllocator(),
                 disks.stream().map(disk -> disk.attachDisk(process)).toList(),
                 config,
-                settings);
+                settings,
+                SimulatedCredentials.GRANT_SIGNER);
         loop.execute(() -> server.start()
                 .whenCompleteAsync(
                         (_, error) -> {

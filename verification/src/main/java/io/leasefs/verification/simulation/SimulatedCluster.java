@@ -150,8 +150,9 @@ public final class SimulatedCluster {
     public SimulatedClient createClient(UnaryOperator<ClientConfig> configEditor) {
         SimulatedHost host = network.addHost("client-" + (clients.size() + 1));
         // The default size of the client's buffer depends on the JVM's heap, and a seed must not.
-        ClientConfig config = configEditor.apply(
-                ClientConfig.create(CLUSTER_ID, getMetadataAddresses()).withClientBufferBytes(512 << 20));
+        ClientConfig config = configEditor.apply(ClientConfig.create(CLUSTER_ID, getMetadataAddresses())
+                .withClientBufferBytes(512 << 20)
+                .withToken(SimulatedCredentials.ROOT_TOKEN));
         SimulatedClient client = addNode(clients, new SimulatedClient(this, host, config));
         client.startProcess();
         return client;

@@ -41,7 +41,12 @@ public final class SimulatedMetadataServer extends SimulatedNode {
                 process,
                 loop,
                 editLog -> new MetadataServer(
-                        loop, process.createWorkerPool(MAX_WORKER_DELAY_NANOS), process, editLog, settings));
+                        loop,
+                        process.createWorkerPool(MAX_WORKER_DELAY_NANOS),
+                        process,
+                        editLog,
+                        settings,
+                        SimulatedCredentials.SECRETS));
         loop.execute(server::start);
     }
 }

@@ -74,7 +74,10 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private void sendCommand(SimulatedNode leader, AdminRequest.Builder command) {
         Connection<MetadataRequest> connection =
                 process.connect(Protocols.METADATA, leader.getHost().getAddress(), loop, this);
-        connection.send(MetadataRequest.newBuilder().setAdmin(command).build());
+        connection.send(MetadataRequest.newBuilder()
+                .setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
+                .setAdmin(command)
+                .build());
         loop.schedule(RETRY_INTERVAL_NANOS, connection::close);
     }
 }

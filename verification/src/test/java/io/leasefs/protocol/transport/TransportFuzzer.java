@@ -94,10 +94,11 @@ public final class TransportFuzzer {
 
     private static int startServer() {
         var pool = new EventLoopPool("fuzz", 1, (_, error) -> UNCAUGHT_EXCEPTIONS.add(error));
-        var network = new SocketNetwork(CLUSTER_ID);
+        var network = new SocketNetwork(CLUSTER_ID, TransportSecurity.LOOPBACK_CLIENT);
         network.listen(Protocols.READ, pool.getLoops()::getFirst, connection -> new ConnectionListener<>() {
             @Override
             public void onMessage(ReadRequest request, ByteBuf payload) {
+                connection.markAuthenticated();
                 connection.send(ReadResponse.getDefaultInstance(), payload.retainedDuplicate());
             }
 

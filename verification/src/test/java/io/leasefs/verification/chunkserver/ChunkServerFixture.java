@@ -16,6 +16,7 @@ import io.leasefs.protocol.read.ReadListener;
 import io.leasefs.protocol.read.ReadPool;
 import io.leasefs.protocol.read.VerifiedPackets;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -31,6 +32,7 @@ import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.verification.chunkserver.ScriptedMetadataServer.ReportStream;
 import io.leasefs.verification.simulation.Scheduler;
+import io.leasefs.verification.simulation.SimulatedCredentials;
 import io.leasefs.verification.simulation.SimulatedDisk;
 import io.leasefs.verification.simulation.SimulatedHost;
 import io.leasefs.verification.simulation.SimulatedNetwork;
@@ -58,6 +60,9 @@ final class ChunkServerFixture {
     final Server tail;
     final Server spare;
     final List<Server> members;
+
+    /** What reads and queries present. */
+    AccessGrant readGrant = SimulatedCredentials.signReadGrant(FILE_ID);
 
     private final ScriptedMetadataServer metadataServer = new ScriptedMetadataServer(metadataHost.startProcess());
     private final SimulatedProcess client = clientHost.startProcess();
@@ -93,7 +98,11 @@ final class ChunkServerFixture {
 
     /** Returns once the pipeline is created or has failed. */
     Writer openWriter(CreateReplica.Builder create) {
-        var writer = new Writer(create.build());
+        return openWriter(create, SimulatedCredentials.signCreateGrant(create.build()));
+    }
+
+    Writer openWriter(CreateReplica.Builder create, AccessGrant grant) {
+        var writer = new Writer(create.setGrant(grant).build());
         waitUntil(() -> writer.isCreated || writer.failure != null);
         return writer;
     }
@@ -210,7 +219,8 @@ final class ChunkServerFixture {
                             process.getAllocator(),
                             disks.stream().map(disk -> disk.attachDisk(process)).toList(),
                             config,
-                            settings)
+                            settings,
+                            SimulatedCredentials.GRANT_SIGNER)
                     .start();
             waitUntil(started::isDone);
             started.join();
@@ -289,6 +299,7 @@ final class ChunkServerFixture {
                     .setChunkIndex(chunkIndex)
                     .setPipelineId(pipelineId)
                     .setWatch(isWatch)
+                    .setGrant(readGrant)
                     .build();
             pipelinePool.openQueryStream(getEndpoint(), query, new QueryStream.Listener() {
                 @Override
@@ -315,6 +326,7 @@ final class ChunkServerFixture {
                         .setChunkIndex(chunkIndex)
                         .setPipelineId(pipelineId)
                         .setVersion(version)
+                        .setGrant(readGrant)
                         .setOffset(nextOffset[0])
                         .setLength((int) Math.min(endOffset - nextOffset[0], Protocols.MAX_READ_BYTES));
                 readPool.readPackets(host.getAddress(), request, new ReadListener() {

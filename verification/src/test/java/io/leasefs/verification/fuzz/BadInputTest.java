@@ -26,6 +26,7 @@ import io.leasefs.verification.simulation.MessageRewriter.Delivery;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
 import io.leasefs.verification.simulation.SimulatedClient;
 import io.leasefs.verification.simulation.SimulatedCluster;
+import io.leasefs.verification.simulation.SimulatedCredentials;
 import io.leasefs.verification.simulation.SimulatedNode;
 import io.leasefs.verification.simulation.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
@@ -53,6 +54,7 @@ final class BadInputTest {
         ReadRequest request = ReadRequest.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setVersion(cluster.getFile("/file").extents().getVersion(0))
+                .setGrant(SimulatedCredentials.signReadGrant(chunkId.fileId()))
                 .setLength(Protocols.MAX_READ_BYTES)
                 .build();
         List<ReadResponse> responses = new ArrayList<>();
@@ -88,6 +90,7 @@ final class BadInputTest {
         for (int callId = 0; callId < 1000; callId++) {
             connection.send(MetadataRequest.newBuilder()
                     .setCallId(callId)
+                    .setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
                     .setList(ListDirectory.newBuilder().setPath("/"))
                     .build());
         }

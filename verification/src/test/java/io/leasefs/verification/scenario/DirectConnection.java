@@ -4,10 +4,12 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.verification.simulation.SimulatedCluster;
+import io.leasefs.verification.simulation.SimulatedCredentials;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
@@ -29,9 +31,14 @@ final class DirectConnection implements ConnectionListener<MetadataResponse> {
     }
 
     CompletableFuture<MetadataResponse> sendRequest(MetadataRequest.Builder request) {
+        return sendRequest(SimulatedCredentials.ROOT_TOKEN, request);
+    }
+
+    CompletableFuture<MetadataResponse> sendRequest(Token token, MetadataRequest.Builder request) {
         var response = new CompletableFuture<MetadataResponse>();
         responsesByCallId.put(++lastCallId, response);
-        connection.send(request.setCallId(lastCallId).build());
+        connection.send(
+                request.setCallId(lastCallId).setToken(token.revealBytes()).build());
         return response;
     }
 

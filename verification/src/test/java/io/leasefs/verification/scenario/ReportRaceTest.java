@@ -25,6 +25,7 @@ import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
+import io.leasefs.verification.simulation.SimulatedCredentials;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
 import io.leasefs.verification.simulation.SimulatedProcess;
@@ -136,6 +137,7 @@ class ReportRaceTest extends ScenarioFixture {
         PipelineRequest.Builder lateCreate =
                 ((PipelineRequest) creates.getLast().message()).toBuilder();
         lateCreate.getCreateBuilder().setPipelineId(1).setMembers(Protocols.REPLICA_COUNT - 1, endpoint);
+        lateCreate.getCreateBuilder().setGrant(SimulatedCredentials.signCreateGrant(lateCreate.getCreate()));
         SimulatedProcess writer = network.addHost("late-writer").startProcess();
         var connection = writer.connect(
                 Protocols.PIPELINE,

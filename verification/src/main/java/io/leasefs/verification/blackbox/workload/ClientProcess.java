@@ -33,7 +33,7 @@ final class ClientProcess implements AutoCloseable {
     private final AsyncClient client;
 
     ClientProcess(ClientConfig config, UnaryOperator<String> addressResolver) {
-        network = new SocketNetwork(config.clusterId());
+        network = config.createNetwork();
         client = new AsyncClient(
                 loopPool.getLoops(),
                 new RedirectingNetwork(network, addressResolver),

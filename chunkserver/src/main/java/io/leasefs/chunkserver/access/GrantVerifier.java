@@ -1,0 +1,114 @@
+package io.leasefs.chunkserver.access;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.chunkserver.volume.ServerState;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.security.GrantSigner;
+import io.leasefs.protocol.wire.AccessGrant;
+import io.leasefs.protocol.wire.AccessGrant.Scope;
+import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.QueryReplica;
+import io.leasefs.protocol.wire.ReadRequest;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a grant permits a request. A write is checked once, when its replica is created, so a flush costs
+ * nothing. Any thread may check; positions are recorded on the server's loop.
+ *
+ * <p>A grant is dated by the leader's log position, and expires once this server has known a later position for
+ * {@link #EXPIRY_DELAY}. Whatever withdraws access, such as a revocation or a rename, is a log entry, so it ends all
+ * earlier grants within twice that delay, and no two clocks have to agree.
+ */
+public final class GrantVerifier {
+    public static final Duration EXPIRY_DELAY = Duration.ofSeconds(30);
+
+    private final EventLoop loop;
+    private final GrantSigner signer;
+    private volatile LogPosition minPosition;
+    private @Nullable LogPosition latestPosition;
+    private boolean isExpiryScheduled;
+
+    /** Creates a verifier that refuses grants from before {@code storedPosition} until it hears from a leader. */
+    public GrantVerifier(EventLoop loop, GrantSigner signer, LogPosition storedPosition) {
+        this.loop = loop;
+        this.signer = signer;
+        this.minPosition = storedPosition;
+    }
+
+    /** Records a leader's position. The age of the first one is unknown, so it takes effect at once. */
+    public void recordPosition(LogPosition position) {
+        if (latestPosition == null) {
+            minPosition = position;
+        }
+        latestPosition = position;
+        scheduleExpiry();
+    }
+
+    public @Nullable Failure findRefusal(ReadRequest request) {
+        return findRefusal(request.getGrant(), Scope.READ, request.getFileId());
+    }
+
+    /** A chunk can stay open for hours, and a query reveals only its progress, so a grant of any age permits it. */
+    public @Nullable Failure findRefusal(QueryReplica query) {
+        return signer.isAuthentic(query.getGrant(), query.getFileId())
+                ? null
+                : createDenial(Scope.QUERY, query.getFileId());
+    }
+
+    public @Nullable Failure findRefusal(CreateReplica create) {
+        Scope scope = create.getMemberIndex() == 0 ? Scope.CREATE : Scope.FORWARD;
+        ByteString expectedDigest = GrantSigner.computePipelineDigest(create.getVersion(), create.getMembersList());
+        return create.getGrant().getPipelineDigest().equals(expectedDigest)
+                ? findRefusal(create.getGrant(), scope, create.getFileId())
+                : createDenial(scope, create.getFileId());
+    }
+
+    private @Nullable Failure findRefusal(AccessGrant grant, Scope scope, long fileId) {
+        if (grant.getScope() != scope || !signer.isAuthentic(grant, fileId)) {
+            return createDenial(scope, fileId);
+        }
+        LogPosition position = LogPosition.newBuilder()
+                .setGeneration(grant.getGeneration())
+                .setIndex(grant.getLogIndex())
+                .build();
+        return ServerState.POSITION_ORDER.compare(position, minPosition) < 0
+                ? LeaseFsException.createFailure(ErrorCode.GRANT_EXPIRED, "the grant for file %d has expired", fileId)
+                : null;
+    }
+
+    /** Returns the request for the next member of the pipeline. {@code create} must have been verified. */
+    public CreateReplica createForwardedRequest(CreateReplica create) {
+        return create.toBuilder()
+                .setMemberIndex(create.getMemberIndex() + 1)
+                .setGrant(signer.signForwardGrant(create))
+                .build();
+    }
+
+    /** Returns the grant for a read of a copy that the leader has commanded. */
+    public AccessGrant signCopyGrant(long fileId) {
+        return signer.signFileGrant(Scope.READ, fileId, Objects.requireNonNull(latestPosition));
+    }
+
+    private void scheduleExpiry() {
+        LogPosition position = Objects.requireNonNull(latestPosition);
+        if (!isExpiryScheduled && !position.equals(minPosition)) {
+            isExpiryScheduled = true;
+            loop.schedule(EXPIRY_DELAY.toNanos(), () -> {
+                isExpiryScheduled = false;
+                minPosition = position;
+                scheduleExpiry();
+            });
+        }
+    }
+
+    private static Failure createDenial(Scope scope, long fileId) {
+        return LeaseFsException.createFailure(
+                ErrorCode.PERMISSION_DENIED, "the request has no valid %s grant for file %d", scope, fileId);
+    }
+}

@@ -1,0 +1,144 @@
+package io.leasefs.metadata.access;
+
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.metadata.report.LogPositions;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.security.ClusterSecrets;
+import io.leasefs.protocol.security.GrantSigner;
+import io.leasefs.protocol.wire.AccessGrant.Scope;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only way from a client's connection to the request handlers. It refuses what the request's token does not
+ * permit, and adds grants to the responses. Confined to the server's loop.
+ */
+public final class AccessFilter {
+    private final Supplier<MetadataState> stateSupplier;
+    private final Consumer<Consumer<MetadataResponse>> stateConfirmer;
+    private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
+    private final Authorizer authorizer;
+    private final GrantSigner grantSigner;
+
+    /** {@code stateConfirmer} calls back with a success once the state is known to hold every committed edit. */
+    public AccessFilter(
+            ClusterSecrets secrets,
+            Supplier<MetadataState> stateSupplier,
+            Consumer<Consumer<MetadataResponse>> stateConfirmer,
+            BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
+        this.stateSupplier = stateSupplier;
+        this.stateConfirmer = stateConfirmer;
+        this.requestHandler = requestHandler;
+        this.authorizer = new Authorizer(secrets.rootTokenHash());
+        this.grantSigner = secrets.grantSigner();
+    }
+
+    /** Answers a request that arrived on {@code connection} exactly once, inline or later. */
+    public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        if (request.hasPing()) {
+            // Only the leader knows every token, and a ping is how a client finds it.
+            requestHandler.accept(request, callback);
+            return;
+        }
+        Failure refusal = tryForwardRequest(connection, request, callback);
+        if (refusal == null) {
+            return;
+        }
+        // A follower or a deposed leader may lack the token, the session or the file, so its refusal is not final.
+        stateConfirmer.accept(confirmation -> {
+            Failure finalFailure = confirmation.hasFailure()
+                    ? addRefusal(confirmation.getFailure(), refusal)
+                    : tryForwardRequest(connection, request, callback);
+            if (finalFailure != null) {
+                callback.accept(Responses.wrapFailure(finalFailure));
+            }
+        });
+    }
+
+    /** Forwards an authorized request and returns null, or returns the refusal. */
+    private @Nullable Failure tryForwardRequest(
+            Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        TokenEntry token;
+        try {
+            token = authorizer.authenticateRequest(stateSupplier.get(), request);
+            connection.markAuthenticated();
+            Authorizer.authorizeRequest(stateSupplier.get(), token, request);
+        } catch (LeaseFsException error) {
+            return error.getFailure();
+        }
+        if (request.hasListChunks() || request.hasAllocate()) {
+            // Taken now: a revocation that is applied before the response must have a later position than the grant.
+            LogPosition position = LogPositions.getAppliedPosition(stateSupplier.get());
+            requestHandler.accept(request, response -> callback.accept(addGrant(request, response, position)));
+        } else if (request.hasGetStatus() && !(token.record().getCanRead() && token.coversAllPaths())) {
+            requestHandler.accept(request, response -> callback.accept(restrictStatus(response)));
+        } else {
+            requestHandler.accept(request, callback);
+        }
+        return null;
+    }
+
+    private MetadataResponse addGrant(MetadataRequest request, MetadataResponse response, LogPosition position) {
+        MetadataResponse.Builder result = response.toBuilder();
+        if (response.hasChunkList()) {
+            Scope scope = request.getListChunks().getIsStatusOnly() ? Scope.QUERY : Scope.READ;
+            long fileId = response.getChunkList().getStatus().getInodeId();
+            result.setChunkList(
+                    response.getChunkList().toBuilder().setGrant(grantSigner.signFileGrant(scope, fileId, position)));
+        } else if (response.hasPipeline()) {
+            FileLease lease = request.getAllocate().getLease();
+            result.setPipeline(response.getPipeline().toBuilder()
+                    .setGrant(grantSigner.signCreateGrant(
+                            lease.getFileId(),
+                            lease.getEpoch(),
+                            response.getPipeline().getMembersList(),
+                            position)));
+        }
+        return result.build();
+    }
+
+    /** Copies only the leader's address and the capacities, because other fields may name any file. */
+    private static MetadataResponse restrictStatus(MetadataResponse response) {
+        if (!response.hasClusterStatus()) {
+            return response;
+        }
+        ClusterStatus status = response.getClusterStatus();
+        ClusterStatus.Builder result = ClusterStatus.newBuilder();
+        result.getServerBuilder()
+                .setAddress(status.getServer().getAddress())
+                .setIsLeader(status.getServer().getIsLeader())
+                .setLeaderAddress(status.getServer().getLeaderAddress())
+                .setTerm(status.getServer().getTerm());
+        for (ChunkServerStatus server : status.getStorage().getServersList()) {
+            result.getStorageBuilder()
+                    .addServersBuilder()
+                    .setName(server.getName())
+                    .setState(server.getState())
+                    .setCapacityBytes(server.getCapacityBytes())
+                    .setUsedBytes(server.getUsedBytes())
+                    .setAvailableBytes(server.getAvailableBytes());
+        }
+        return MetadataResponse.newBuilder()
+                .setClusterStatus(result.setIsRestricted(true))
+                .build();
+    }
+
+    /** Requests that any server answers are not retried at the leader, so their callers need the reason. */
+    private static Failure addRefusal(Failure failure, Failure refusal) {
+        return failure.toBuilder()
+                .setMessage("%s (in its own state: %s)".formatted(failure.getMessage(), refusal.getMessage()))
+                .build();
+    }
+}

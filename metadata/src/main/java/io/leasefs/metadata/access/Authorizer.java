@@ -1,0 +1,148 @@
+package io.leasefs.metadata.access;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Inode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.TokenTable;
+import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MetadataRequest;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks tokens and their {@link Access} against the applied state. */
+final class Authorizer {
+    /** Its empty hash is the owner of the root token's sessions. */
+    private static final TokenEntry ROOT_TOKEN = new TokenEntry(
+            Permission.createRecord(
+                    TokenTable.ROOT_TOKEN_NAME, ByteString.EMPTY, Set.of(Permission.ADMIN), List.of("/")),
+            List.of(FilePath.ROOT));
+
+    private final ByteString rootTokenHash;
+    private byte[] lastToken = new byte[0];
+    private ByteString lastTokenHash = Token.NONE.computeHash();
+
+    Authorizer(ByteString rootTokenHash) {
+        this.rootTokenHash = rootTokenHash;
+    }
+
+    TokenEntry authenticateRequest(MetadataState state, MetadataRequest request) throws LeaseFsException {
+        TokenEntry token = findToken(state, request.getToken());
+        if (token == null) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAUTHENTICATED,
+                    "the token is %s",
+                    request.getToken().isEmpty() ? "missing or malformed" : "unknown or revoked");
+        }
+        return token;
+    }
+
+    static void authorizeRequest(MetadataState state, TokenEntry token, MetadataRequest request)
+            throws LeaseFsException {
+        for (Access access : AccessPolicy.listRequiredAccess(request)) {
+            checkAccess(state, token, access);
+        }
+    }
+
+    private @Nullable TokenEntry findToken(MetadataState state, ByteString tokenBytes) {
+        // Requests arrive in batches of one client, so this saves most hashing.
+        byte[] token = tokenBytes.toByteArray();
+        if (!MessageDigest.isEqual(token, lastToken)) {
+            lastToken = token;
+            lastTokenHash = Token.computeHash(tokenBytes);
+        }
+        return lastTokenHash.equals(rootTokenHash)
+                ? ROOT_TOKEN
+                : state.getTokens().findToken(lastTokenHash);
+    }
+
+    private static void checkAccess(MetadataState state, TokenEntry token, Access access) throws LeaseFsException {
+        switch (access) {
+            case Access.ToPath(Permission permission, String path) -> {
+                checkPermission(token, permission);
+                checkPath(token, path);
+            }
+            case Access.ToFile(Permission permission, long fileId) -> {
+                checkPermission(token, permission);
+                checkFile(state, token, fileId);
+            }
+            case Access.ToPathStatus(String path) -> checkPath(token, path);
+            case Access.ToFileStatus(long fileId) -> checkFile(state, token, fileId);
+            case Access.ToSession(long sessionId) -> checkSession(state, token, sessionId);
+            case Access.ToLease(FileLease lease) ->
+                checkSession(
+                        state,
+                        token,
+                        Objects.requireNonNull(state.getFileEditor()
+                                        .getLeasedFile(lease)
+                                        .lease())
+                                .sessionId());
+        }
+    }
+
+    private static void checkPermission(TokenEntry token, Permission permission) throws LeaseFsException {
+        if (!permission.isHeldBy(token.record())) {
+            throw createDenial(token, "lacks the " + permission + " permission");
+        }
+    }
+
+    private static void checkPath(TokenEntry token, String path) throws LeaseFsException {
+        if (!token.coversAllPaths() && !token.coversPath(FilePath.parse(path))) {
+            throw createDenial(token, "does not cover " + path);
+        }
+    }
+
+    /** The message does not name the file's path, which the token may not know. */
+    private static void checkFile(MetadataState state, TokenEntry token, long fileId) throws LeaseFsException {
+        if (token.coversAllPaths()) {
+            return;
+        }
+        FileInode file = state.getNamespace().findLiveFile(fileId);
+        if (file == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", fileId);
+        }
+        FilePath path = findPath(state.getNamespace(), file);
+        if (path == null || !token.coversPath(path)) {
+            throw createDenial(token, "does not cover file " + fileId);
+        }
+    }
+
+    /** Returns null for a file that is not linked below the root. */
+    private static @Nullable FilePath findPath(Namespace namespace, FileInode file) {
+        var names = new ArrayDeque<String>();
+        Inode ancestor = file;
+        for (; ancestor.parentId() > 0; ancestor = namespace.getInode(ancestor.parentId())) {
+            names.addFirst(ancestor.name());
+        }
+        return ancestor.id() == Inode.ROOT_ID ? new FilePath(ImmutableList.copyOf(names)) : null;
+    }
+
+    /** Ids are sequential, so a session that does not exist is refused too: another token may be about to open it. */
+    private static void checkSession(MetadataState state, TokenEntry token, long sessionId) throws LeaseFsException {
+        if (!state.getSessions()
+                .getOwnerTokenHash(sessionId)
+                .equals(token.record().getSecretHash())) {
+            throw createDenial(token, "did not open the session");
+        }
+    }
+
+    private static LeaseFsException createDenial(TokenEntry token, String reason) {
+        return LeaseFsException.create(
+                ErrorCode.PERMISSION_DENIED,
+                "permission denied: token \"%s\" %s",
+                token.record().getName(),
+                reason);
+    }
+}

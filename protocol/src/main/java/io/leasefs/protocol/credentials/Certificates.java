@@ -1,0 +1,62 @@
+package io.leasefs.protocol.credentials;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.security.NodeRole;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads X.509 certificates and their names. */
+public final class Certificates {
+    private static final Pattern CERTIFICATE_BLOCK =
+            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+
+    private Certificates() {}
+
+    /** Returns the certificates of a PEM file, which must hold at least one. */
+    public static List<X509Certificate> readCertificates(Path file) throws ConfigException {
+        // The JDK's parser accepts neither a key beside the certificates nor text after them.
+        Matcher blocks = CERTIFICATE_BLOCK.matcher(PropertiesFile.readText(file));
+        var certificates = new ArrayList<X509Certificate>();
+        try {
+            while (blocks.find()) {
+                certificates.add((X509Certificate) CertificateFactory.getInstance("X.509")
+                        .generateCertificate(
+                                new ByteArrayInputStream(blocks.group().getBytes(UTF_8))));
+            }
+        } catch (CertificateException error) {
+            throw new ConfigException(file + ": invalid certificate: " + error.getMessage());
+        }
+        if (certificates.isEmpty()) {
+            throw new ConfigException(file + ": expected a certificate in PEM format");
+        }
+        return certificates;
+    }
+
+    /** Returns the DNS names and IP addresses for which {@code certificate} is valid. */
+    public static List<String> listNames(X509Certificate certificate) {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+        } catch (CertificateParsingException error) {
+            return List.of();
+        }
+    }
+
+    public static boolean hasRole(X509Certificate certificate, NodeRole role) {
+        return listNames(certificate).contains(role.getDnsName());
+    }
+}
