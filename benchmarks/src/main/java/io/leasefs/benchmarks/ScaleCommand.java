@@ -4,6 +4,8 @@ import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.scale.BackgroundBenchmark;
 import io.leasefs.benchmarks.scale.FailoverBenchmark;
+import io.leasefs.benchmarks.scale.ScaleSettings;
+import io.leasefs.cli.cluster.ClusterSettings;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -21,7 +23,13 @@ abstract class ScaleCommand extends ReportCommand {
     @Option(names = "--rate", paramLabel = "N", description = "Namespace edits per second. Default: ${DEFAULT-VALUE}.")
     int editsPerSecond = 200;
 
-    abstract Report measureCluster(ClusterSize size) throws IOException, InterruptedException;
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of consecutive loopback ports. Default: any free range.")
+    int basePort;
+
+    abstract Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException;
 
     @Override
     final Report runBenchmark() throws IOException, InterruptedException {
@@ -35,7 +43,14 @@ abstract class ScaleCommand extends ReportCommand {
         if (editsPerSecond <= 0) {
             throw createUsageError("--rate must be positive, got " + editsPerSecond);
         }
-        return measureCluster(sizeOptions.createNamespace().getSize());
+        try {
+            ClusterSettings.DEFAULT.withBasePort(basePort);
+        } catch (IllegalArgumentException error) {
+            throw createUsageError(String.valueOf(error.getMessage()));
+        }
+        return measureCluster(
+                sizeOptions.createNamespace().getSize(),
+                new ScaleSettings(temporaryDirectory, basePort, editsPerSecond));
     }
 
     @Command(
@@ -44,8 +59,8 @@ abstract class ScaleCommand extends ReportCommand {
                     "Measure hot failovers, a cold start and the memory of three metadata servers with emulated chunk servers.")
     static final class FailoverCommand extends ScaleCommand {
         @Override
-        Report measureCluster(ClusterSize size) throws IOException, InterruptedException {
-            return FailoverBenchmark.runBenchmark(size, editsPerSecond, temporaryDirectory);
+        Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException {
+            return FailoverBenchmark.runBenchmark(size, settings);
         }
     }
 
@@ -61,8 +76,8 @@ abstract class ScaleCommand extends ReportCommand {
         Duration timeLimit = Duration.ofSeconds(30);
 
         @Override
-        Report measureCluster(ClusterSize size) throws IOException, InterruptedException {
-            return BackgroundBenchmark.runBenchmark(size, editsPerSecond, timeLimit, temporaryDirectory);
+        Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException {
+            return BackgroundBenchmark.runBenchmark(size, settings, timeLimit);
         }
     }
 }

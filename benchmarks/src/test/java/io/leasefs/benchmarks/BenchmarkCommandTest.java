@@ -106,6 +106,33 @@ class BenchmarkCommandTest {
         assertThat(clusterParentDirectory).isEmptyDirectory();
     }
 
+    @Test
+    void failsOverWithEmulatedChunkServersAndRepairsOnlyAfterTheViewIsComplete() throws Exception {
+        startCommand("bench failover --chunks 100001 --chunk-servers 7 --leases 20 --json");
+
+        JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
+        assertThat(report.at("/premature_command_count").asInt(-1)).isZero();
+        assertThat(report.at("/wrong_location_count").asInt(-1)).isZero();
+        assertThat(report.at("/lost_lease_count").asInt(-1)).isZero();
+        assertThat(report.at("/bytes_per_chunk").isNumber()).isTrue();
+        assertThat(List.of(
+                        "hot_failover_seconds", "cold_view_seconds", "repaired_chunk_count", "checked_location_count"))
+                .allMatch(name -> report.path(name).asDouble() > 0);
+        assertThat(clusterParentDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void runsBulkWorkWithEmulatedChunkServersBesideEdits() throws Exception {
+        startCommand("bench background --chunks 15600 --chunk-servers 20 --leases 5 --duration 1s --json");
+
+        JsonNode tasks = new ObjectMapper().readTree(waitForOutput(0).getLast()).at("/tasks");
+        assertThat(tasks.findValuesAsText("name"))
+                .containsExactly("idle", "list", "fsck", "delete-day", "lose-server", "lose-rack");
+        assertThat(tasks.at("/1/completed_count").asInt()).isEqualTo(50);
+        assertThat(tasks.at("/2/completed_count").asInt()).isEqualTo(15_600 + 3 * 5);
+        assertThat(tasks.findValues("completed_count").subList(3, 6)).allMatch(count -> count.asInt() > 0);
+    }
+
     private void startCommand(String arguments) throws IOException {
         ProcessBuilder builder = Launcher.createProcessBuilder(arguments.split(" "));
         builder.environment().put("LEASEFS_JAVA_OPTIONS", "-Djava.io.tmpdir=" + clusterParentDirectory);

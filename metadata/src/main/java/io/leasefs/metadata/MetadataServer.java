@@ -11,6 +11,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
+import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.storage.StorageManager;
@@ -47,6 +48,7 @@ public final class MetadataServer implements LogStateMachine {
     private final BackupService backups;
     private final AccessFilter accessFilter;
     private MetadataState state = MetadataState.createEmpty();
+    private LocationStore locations = new LocationStore();
     private @Nullable StorageManager storage;
     private @Nullable Leader leader;
 
@@ -120,21 +122,27 @@ public final class MetadataServer implements LogStateMachine {
 
     @Override
     public Runnable readImage(InputStream input) throws IOException {
-        MetadataState loadedState = ImageReader.readImage(input);
-        return () -> {
-            onLeaderStop();
-            // Locations refer to the replaced state. The chunk servers reconnect and report again.
-            if (storage != null) {
-                storage.close();
-                storage = null;
-            }
-            state = loadedState;
-        };
+        // The heap need not hold two states. A member that reads an image applies no entry before it is installed.
+        loop.execute(() -> replaceState(MetadataState.createEmpty(), new LocationStore()));
+        var loadedLocations = new LocationStore();
+        MetadataState loadedState = ImageReader.readImage(input, workerPool, loadedLocations::addFile);
+        return () -> replaceState(loadedState, loadedLocations);
+    }
+
+    private void replaceState(MetadataState newState, LocationStore newLocations) {
+        onLeaderStop();
+        // Reported replicas refer to the replaced state. The chunk servers reconnect and report again.
+        if (storage != null) {
+            storage.close();
+            storage = null;
+        }
+        state = newState;
+        locations = newLocations;
     }
 
     private StorageManager getStorage() {
         if (storage == null) {
-            storage = new StorageManager(loop, workerPool, settings, state);
+            storage = new StorageManager(loop, workerPool, settings, state, locations);
             storage.announceMembership(editLog::getMembership);
         }
         return storage;

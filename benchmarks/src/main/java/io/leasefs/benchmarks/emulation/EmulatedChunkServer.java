@@ -52,7 +52,8 @@ final class EmulatedChunkServer {
     private final Set<LeaseId> activeLeases = new LinkedHashSet<>();
     private final List<ReplicaReport> unsentChanges = new ArrayList<>();
     private LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
-    private LogPosition seenPosition = LogPosition.getDefaultInstance();
+    private LogPosition seenPosition =
+            LogPosition.newBuilder().setIndex(SyntheticImage.LOG_INDEX).build();
     private EventLoop.@Nullable Timer heartbeatTimer;
 
     EmulatedChunkServer(

@@ -4,6 +4,7 @@ import static io.leasefs.protocol.Protocols.REPLICA_COUNT;
 
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -11,7 +12,9 @@ import io.leasefs.protocol.wire.SealedSlice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -28,6 +31,10 @@ final class EmulatedInventory {
     private final BitSet removedReplicas = new BitSet();
 
     private final NavigableMap<ChunkId, ReplicaReport> addedReplicas = new TreeMap<>();
+
+    /** Encoded ahead, because real servers would encode on their own processors. */
+    private final Map<Integer, SealedSlice> slicesByIndex = new HashMap<>();
+
     private long sealedDigest;
     private long replicaCount;
 
@@ -37,11 +44,8 @@ final class EmulatedInventory {
         serverCount = namespace.getSize().chunkServerCount();
         stripeCount = (int) Math.ceilDiv(namespace.getChunkNumberLimit(), serverCount);
         for (int sliceIndex = 0; sliceIndex < getSliceCount(); sliceIndex++) {
-            LongArrayList chunkNumbers = listGeneratedChunks(sliceIndex);
-            replicaCount += chunkNumbers.size();
-            for (int index = 0; index < chunkNumbers.size(); index++) {
-                sealedDigest ^= SyntheticNamespace.getChunkId(chunkNumbers.getLong(index))
-                        .computeDigest();
+            for (var reader = new SliceReader(getSlice(sliceIndex)); reader.readReplica(); replicaCount++) {
+                sealedDigest ^= ChunkId.computeDigest(reader.getFileId(), reader.getChunkIndex());
             }
         }
     }
@@ -81,6 +85,12 @@ final class EmulatedInventory {
         if ((previousState == ReplicaState.SEALED) != (replica.getState() == ReplicaState.SEALED)) {
             sealedDigest ^= chunkId.computeDigest();
         }
+        for (int sliceIndex = 0; sliceIndex < getSliceCount(); sliceIndex++) {
+            if (chunkId.compareTo(getSliceStart(sliceIndex + 1)) < 0) {
+                slicesByIndex.remove(sliceIndex);
+                break;
+            }
+        }
         replicaCount -= previousState == ReplicaState.REMOVED ? 0 : 1;
         int generatedBit = findGeneratedBit(chunkId);
         if (generatedBit >= 0) {
@@ -100,11 +110,14 @@ final class EmulatedInventory {
                 .toList();
     }
 
-    synchronized SealedSlice createSlice(int sliceIndex) {
-        boolean isLast = sliceIndex == getSliceCount() - 1;
-        ChunkId startId = sliceIndex == 0 ? new ChunkId(0, 0) : getSliceStart(sliceIndex);
-        ChunkId endId = isLast ? new ChunkId(Long.MAX_VALUE, 0) : getSliceStart(sliceIndex + 1);
-        var addedEntries = new ArrayDeque<>(addedReplicas.subMap(startId, endId).entrySet());
+    synchronized SealedSlice getSlice(int sliceIndex) {
+        return slicesByIndex.computeIfAbsent(sliceIndex, this::createSlice);
+    }
+
+    private SealedSlice createSlice(int sliceIndex) {
+        var addedEntries = new ArrayDeque<>(addedReplicas
+                .subMap(getSliceStart(sliceIndex), getSliceStart(sliceIndex + 1))
+                .entrySet());
         addedEntries.removeIf(entry -> entry.getValue().getState() != ReplicaState.SEALED);
         var slice = new SliceWriter();
         LongArrayList chunkNumbers = listGeneratedChunks(sliceIndex);
@@ -116,7 +129,7 @@ final class EmulatedInventory {
             slice.addReplica(chunkId.fileId(), chunkId.chunkIndex(), SyntheticNamespace.EPOCH);
         }
         addedEntries.forEach(entry -> addReplica(slice, entry.getValue()));
-        return slice.buildSlice(isLast);
+        return slice.buildSlice(sliceIndex == getSliceCount() - 1);
     }
 
     private static void addReplica(SliceWriter slice, ReplicaReport replica) {
@@ -124,7 +137,9 @@ final class EmulatedInventory {
     }
 
     private ChunkId getSliceStart(int sliceIndex) {
-        return SyntheticNamespace.getChunkId((long) sliceIndex * STRIPES_PER_SLICE * serverCount);
+        return sliceIndex == getSliceCount()
+                ? new ChunkId(Long.MAX_VALUE, 0)
+                : SyntheticNamespace.getChunkId((long) sliceIndex * STRIPES_PER_SLICE * serverCount);
     }
 
     /** Returns the numbers of the generated chunks in one slice that this server still has, in ascending order. */

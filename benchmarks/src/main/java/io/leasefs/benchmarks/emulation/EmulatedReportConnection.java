@@ -84,7 +84,7 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
         for (int count = 0;
                 count < command.getPullSliceCount() && sentSliceCount < server.inventory.getSliceCount();
                 count++) {
-            SealedSlice slice = server.inventory.createSlice(sentSliceCount++);
+            SealedSlice slice = server.inventory.getSlice(sentSliceCount++);
             notifyIfReported();
             sendMessage(ReportMessage.newBuilder().setSlice(slice));
         }

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 
 /** Writes a {@link SyntheticNamespace} as a metadata image, in constant memory. Equal sizes give equal bytes. */
 public final class SyntheticImage {
-    private static final long LOG_INDEX = 1;
+    static final long LOG_INDEX = 1;
     private static final long MODIFICATION_TIME_MILLIS = 1_700_000_000_000L;
 
     private final SyntheticNamespace namespace;

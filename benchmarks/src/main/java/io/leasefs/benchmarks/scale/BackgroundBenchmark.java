@@ -10,7 +10,6 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,20 +37,19 @@ public final class BackgroundBenchmark {
     }
 
     /** Runs all tasks. A deletion or a repair is watched for at most {@code timeLimit}. */
-    public static BackgroundReport runBenchmark(
-            ClusterSize size, int editsPerSecond, Duration timeLimit, Path temporaryDirectory)
+    public static BackgroundReport runBenchmark(ClusterSize size, ScaleSettings settings, Duration timeLimit)
             throws IOException, InterruptedException {
-        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), temporaryDirectory)) {
+        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings)) {
             cluster.startServers();
             cluster.startWriters();
             int termCount = cluster.auditor.getTermCount();
-            try (var edits = new BackgroundEdits(cluster, editsPerSecond)) {
+            try (var edits = new BackgroundEdits(cluster, settings.editsPerSecond())) {
                 var benchmark = new BackgroundBenchmark(cluster, edits, timeLimit);
                 benchmark.runTasks();
                 edits.stopAndVerify();
                 return new BackgroundReport(
                         size,
-                        editsPerSecond,
+                        settings.editsPerSecond(),
                         benchmark.tasks,
                         cluster.auditor.getTermCount() - termCount,
                         benchmark.errors);
@@ -97,7 +95,8 @@ public final class BackgroundBenchmark {
         ScaleCluster.waitForResult(cluster.client.applyEdit(EditRequest.newBuilder()
                 .setDelete(Delete.newBuilder()
                         .setPath(SyntheticNamespace.FIRST_DAY_PATH)
-                        .setRecursive(true))));
+                        .setRecursive(true)
+                        .setPermanent(true))));
         watchCommands(
                 () -> cluster.auditor.getDeleteCount() - initialCount,
                 cluster.namespace.getFilesPerDay() * CHUNKS_PER_FILE * REPLICA_COUNT,

@@ -8,7 +8,6 @@ import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,21 +43,22 @@ public final class FailoverBenchmark {
         lateServerCount = Math.ceilDiv(serverCount, 100);
     }
 
-    /** Runs all steps, with a load of {@code editsPerSecond} during the two hot failovers. */
-    public static FailoverReport runBenchmark(ClusterSize size, int editsPerSecond, Path temporaryDirectory)
+    /** Runs all steps, with edits during the two hot failovers. */
+    public static FailoverReport runBenchmark(ClusterSize size, ScaleSettings settings)
             throws IOException, InterruptedException {
         int leaseCount = size.leaseCount() + PROBE_LEASE_COUNT;
         var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount));
-        try (var cluster = new ScaleCluster(namespace, temporaryDirectory)) {
+        try (var cluster = new ScaleCluster(namespace, settings)) {
             cluster.printProgress("Measuring the memory of a metadata server without chunks");
             MemoryUsage emptyMemory =
-                    measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), temporaryDirectory);
-            return new FailoverBenchmark(cluster, editsPerSecond).runSteps(size, emptyMemory);
+                    measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), settings);
+            return new FailoverBenchmark(cluster, settings.editsPerSecond()).runSteps(size, emptyMemory);
         }
     }
 
-    private static MemoryUsage measureEmptyCluster(ClusterSize size, Path temporaryDirectory) throws IOException {
-        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), temporaryDirectory)) {
+    private static MemoryUsage measureEmptyCluster(ClusterSize size, ScaleSettings settings) throws IOException {
+        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings)) {
+            cluster.startWriters();
             cluster.startServers();
             return cluster.measureMemory();
         }
@@ -66,10 +66,10 @@ public final class FailoverBenchmark {
 
     private FailoverReport runSteps(ClusterSize size, MemoryUsage emptyMemory)
             throws IOException, InterruptedException {
+        cluster.startWriters();
         startWithLateServers();
         cluster.printProgress("Measuring memory");
         MemoryUsage memory = cluster.measureMemory();
-        cluster.startWriters();
         ServiceTimes leaderKilled;
         ServiceTimes leaderPaused;
         try (var load = new BackgroundEdits(cluster, editsPerSecond)) {

@@ -30,7 +30,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +43,7 @@ final class ScaleCluster implements Closeable {
 
     // The heap sizing rule of docs/operations.md, for files of 60 chunks.
     private static final long BASE_HEAP_BYTES = 512 << 20;
-    private static final long HEAP_BYTES_PER_CHUNK = 32;
+    private static final long HEAP_BYTES_PER_CHUNK = 36;
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
 
     final SyntheticNamespace namespace;
@@ -62,14 +61,15 @@ final class ScaleCluster implements Closeable {
         boolean isMet() throws IOException;
     }
 
-    /** Generates the stored state in a new subdirectory of {@code parentDirectory}, and starts nothing. */
-    ScaleCluster(SyntheticNamespace namespace, Path parentDirectory) throws IOException {
+    /** Generates the stored state in a temporary directory, and starts nothing. */
+    ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings) throws IOException {
         this.namespace = namespace;
         timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000);
         checkMemory();
         try {
             processes = LocalCluster.createTemporary(
-                    parentDirectory, ClusterSettings.DEFAULT.withPolicy(MetadataSettings.DEFAULT));
+                    settings.temporaryDirectory(),
+                    ClusterSettings.DEFAULT.withBasePort(settings.basePort()).withPolicy(MetadataSettings.DEFAULT));
             resources.register(processes::close);
             installImages();
             clientConfig = ClientConfig.load(processes.getClientConfigFile()).withOperationTimeout(timeout);

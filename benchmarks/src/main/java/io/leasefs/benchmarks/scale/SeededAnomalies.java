@@ -4,6 +4,7 @@ import static io.leasefs.benchmarks.emulation.SyntheticNamespace.CHUNKS_PER_FILE
 import static io.leasefs.benchmarks.emulation.SyntheticNamespace.DELETED_FILE_COUNT;
 import static io.leasefs.protocol.Protocols.REPLICA_COUNT;
 
+import com.google.common.collect.Range;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -21,7 +22,7 @@ final class SeededAnomalies {
 
     private final ScaleCluster cluster;
     private final RandomGenerator random = new SplittableRandom();
-    private final Map<ChunkId, Integer> expectedReplicaCounts = new HashMap<>();
+    private final Map<ChunkId, Range<Integer>> expectedReplicaCounts = new HashMap<>();
     private int repairedCount;
     private int deadServerIndex = -1;
 
@@ -42,9 +43,14 @@ final class SeededAnomalies {
         long firstChunkNumber = (ServiceProbe.FILE_NUMBER + 1) * CHUNKS_PER_FILE;
         long chunkNumberLimit = cluster.namespace.getChunkNumberLimit();
         for (int index = 0; index < COUNT_PER_KIND; index++) {
-            seedChunk(0, DELETED_FILE_COUNT * CHUNKS_PER_FILE, REPLICA_COUNT, 0);
-            seedChunk(firstChunkNumber, chunkNumberLimit, REPLICA_COUNT + 1, REPLICA_COUNT);
-            seedChunk(firstChunkNumber, chunkNumberLimit, 1, REPLICA_COUNT);
+            seedChunk(0, DELETED_FILE_COUNT * CHUNKS_PER_FILE, REPLICA_COUNT, Range.singleton(0));
+            seedChunk(firstChunkNumber, chunkNumberLimit, REPLICA_COUNT + 1, Range.singleton(REPLICA_COUNT));
+            // The third replica may be queued behind all chunks of a dead server.
+            seedChunk(
+                    firstChunkNumber,
+                    chunkNumberLimit,
+                    1,
+                    Range.closed(deadServerIndex < 0 ? REPLICA_COUNT : 2, REPLICA_COUNT));
         }
     }
 
@@ -55,13 +61,14 @@ final class SeededAnomalies {
                 () -> {
                     expectedReplicaCounts
                             .entrySet()
-                            .removeIf(entry -> listHolders(entry.getKey()).size() == entry.getValue());
+                            .removeIf(entry -> entry.getValue()
+                                    .contains(listHolders(entry.getKey()).size()));
                     return expectedReplicaCounts.isEmpty();
                 },
                 "seeded chunks still have too many or too few replicas");
     }
 
-    private void seedChunk(long startNumber, long endNumber, int replicaCount, int expectedReplicaCount) {
+    private void seedChunk(long startNumber, long endNumber, int replicaCount, Range<Integer> expectedReplicaCount) {
         ChunkId chunkId;
         do {
             chunkId = SyntheticNamespace.getChunkId(random.nextLong(startNumber, endNumber));

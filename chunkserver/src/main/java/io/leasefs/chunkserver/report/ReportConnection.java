@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.Failure;
@@ -14,7 +15,6 @@ import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.ReplicaChanges;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -216,17 +216,13 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         pulledSliceCount--;
         List<SealedReplica> replicas = table.listCurrentReplicas(lastSlicedChunkId, service.sliceReplicaCount);
         isLastSliceSent = replicas.size() < service.sliceReplicaCount;
-        SealedSlice.Builder slice = SealedSlice.newBuilder().setIsLast(isLastSliceSent);
-        long previousFileId = 0;
+        var slice = new SliceWriter();
         for (SealedReplica replica : replicas) {
             ChunkId chunkId = replica.getChunkId();
-            slice.addFileIdDeltas(chunkId.fileId() - previousFileId)
-                    .addChunkIndexes(chunkId.chunkIndex())
-                    .addVersions(replica.getVersion());
-            previousFileId = chunkId.fileId();
+            slice.addReplica(chunkId.fileId(), chunkId.chunkIndex(), replica.getVersion());
             lastSlicedChunkId = chunkId;
         }
-        sendMessage(ReportMessage.newBuilder().setSlice(slice));
+        sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(isLastSliceSent)));
     }
 
     private void sendMessage(ReportMessage.Builder message) {

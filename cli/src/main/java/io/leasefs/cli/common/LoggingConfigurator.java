@@ -37,6 +37,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
             VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(Level.WARN));
             // It warns several times a second while a peer is down.
             context.getLogger("com.alipay.sofa.jraft.core.Replicator").setLevel(Level.ERROR);
+            // It logs a stack trace for each peer that disconnects with unsent responses.
+            context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
         }
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }

@@ -1,15 +1,28 @@
 package io.leasefs.metadata.image;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Futures;
 import io.leasefs.metadata.log.UnsupportedFormatException;
+import io.leasefs.metadata.namespace.DecodedBlock;
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ImageBlock;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 
 /** Reads the {@link ImageFormat}. Damage of any kind is an {@link IOException}, never a partial state. */
 public final class ImageReader {
+    private static final int MAX_PENDING_BLOCK_COUNT = 32;
+
     private final DataInputStream input;
     private long blockCount;
 
@@ -27,18 +40,50 @@ public final class ImageReader {
     }
 
     public static MetadataState readImage(InputStream input) throws IOException {
+        return readImage(input, Runnable::run, _ -> {});
+    }
+
+    /**
+     * Builds the state, and decodes blocks on {@code workerPool} meanwhile.
+     *
+     * @param fileVisitor gets every file, on any thread
+     */
+    public static MetadataState readImage(InputStream input, Executor workerPool, Consumer<FileInode> fileVisitor)
+            throws IOException {
         var reader = new ImageReader(input);
         try {
             var state =
                     new MetadataState(ImageBlock.parseFrom(reader.readBlock()).getHeader());
+            Queue<FutureTask<DecodedBlock>> pendingBlocks = new ArrayDeque<>();
             for (byte[] block = reader.readBlock(); block.length > 0; block = reader.readBlock()) {
-                state.loadBlock(ImageBlock.parseFrom(block));
+                pendingBlocks.add(startDecoding(block, workerPool, fileVisitor));
+                if (pendingBlocks.size() == MAX_PENDING_BLOCK_COUNT) {
+                    state.loadBlock(finishDecoding(pendingBlocks.remove()));
+                }
             }
+            pendingBlocks.forEach(task -> state.loadBlock(finishDecoding(task)));
             state.finishLoading();
             return state;
         } catch (RuntimeException error) {
             throw new IOException("image has valid checksums but inconsistent records: " + error, error);
         }
+    }
+
+    private static FutureTask<DecodedBlock> startDecoding(
+            byte[] block, Executor workerPool, Consumer<FileInode> fileVisitor) {
+        var task = new FutureTask<>(() -> {
+            DecodedBlock decodedBlock = DecodedBlock.decodeBlock(ImageBlock.parseFrom(block));
+            Iterables.filter(decodedBlock.inodes(), FileInode.class).forEach(fileVisitor);
+            return decodedBlock;
+        });
+        workerPool.execute(task);
+        return task;
+    }
+
+    /** Runs the task unless a worker has started it, so that loading does not depend on a free worker. */
+    private static DecodedBlock finishDecoding(FutureTask<DecodedBlock> task) {
+        task.run();
+        return requireNonNull(Futures.getUnchecked(task));
     }
 
     /** Returns the next verified block, which is empty at the end of the image. */

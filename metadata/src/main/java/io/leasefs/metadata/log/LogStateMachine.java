@@ -23,7 +23,8 @@ public interface LogStateMachine {
     FrozenImage freezeImage();
 
     /**
-     * Reads and verifies an image on the calling thread, without changing the state machine.
+     * Reads and verifies an image on the calling thread. The state machine may discard its state meanwhile, so the caller
+     * applies no further entry unless it installs the image.
      *
      * @return the action, to be run on the event loop, that replaces the state with the image
      * @throws IOException if the image is damaged or has an unsupported format

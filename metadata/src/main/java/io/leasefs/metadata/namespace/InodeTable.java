@@ -47,18 +47,20 @@ final class InodeTable {
         }
     }
 
-    /** Iterates over the live table, which must not change meanwhile. */
+    /** Iterates over the live table in id order. It must not change meanwhile. */
     Iterator<Inode> iterateInodes() {
-        return pages.values().stream().flatMap(Page::streamInodes).iterator();
+        return streamInIdOrder(pages.values().stream()).iterator();
     }
 
     /** Returns a source of the present inodes in id order, which any thread may use while the table changes. */
     Supplier<Stream<Inode>> takeSnapshot() {
         snapshotCount++;
         Page[] frozenPages = pages.values().toArray(new Page[0]);
-        return () -> Arrays.stream(frozenPages)
-                .sorted(Comparator.comparingLong(page -> page.number))
-                .flatMap(Page::streamInodes);
+        return () -> streamInIdOrder(Arrays.stream(frozenPages));
+    }
+
+    private static Stream<Inode> streamInIdOrder(Stream<Page> pages) {
+        return pages.sorted(Comparator.comparingLong(page -> page.number)).flatMap(Page::streamInodes);
     }
 
     private Page getWritablePage(long id) {

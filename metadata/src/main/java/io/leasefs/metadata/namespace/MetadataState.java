@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.IdCounters;
-import io.leasefs.metadata.wire.ImageBlock;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.Maintenance;
@@ -73,9 +72,9 @@ public final class MetadataState {
         return state;
     }
 
-    public void loadBlock(ImageBlock block) {
-        block.getSessionsList().forEach(sessions::loadSession);
-        block.getInodesList().forEach(record -> namespace.loadInode(InodeCodec.decodeInode(record)));
+    public void loadBlock(DecodedBlock block) {
+        block.sessions().forEach(sessions::loadSession);
+        block.inodes().forEach(namespace::loadInode);
     }
 
     public void finishLoading() {

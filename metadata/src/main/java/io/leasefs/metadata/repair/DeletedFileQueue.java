@@ -11,6 +11,7 @@ final class DeletedFileQueue {
 
     private final ReplicaIndex replicas;
     private final LongLinkedOpenHashSet fileIds = new LongLinkedOpenHashSet();
+    private int unvisitedFileCount;
     private int nextChunkIndex;
     private boolean hasOverflowed;
 
@@ -39,17 +40,22 @@ final class DeletedFileQueue {
         hasOverflowed = false;
     }
 
-    /** Visits the next {@code maxChunkCount} chunks, and no file twice. */
-    void visitChunks(int maxChunkCount, Consumer<ChunkId> visitor) {
+    /** Lets {@link #visitChunks} finish each of the queued files once more. */
+    void startRotation() {
+        unvisitedFileCount = fileIds.size();
+    }
+
+    /** Visits the next {@code maxChunkCount} chunks, and returns whether the rotation has more. */
+    boolean visitChunks(int maxChunkCount, Consumer<ChunkId> visitor) {
         int remainingCount = maxChunkCount;
-        for (int fileCount = fileIds.size(); fileCount > 0 && remainingCount > 0; fileCount--) {
+        for (; unvisitedFileCount > 0 && remainingCount > 0; unvisitedFileCount--) {
             long fileId = fileIds.firstLong();
             int chunkLimit = replicas.getChunkLimit(fileId);
             for (; nextChunkIndex < chunkLimit && remainingCount > 0; remainingCount--) {
                 visitor.accept(new ChunkId(fileId, nextChunkIndex++));
             }
             if (nextChunkIndex < chunkLimit) {
-                return;
+                return true;
             }
             nextChunkIndex = 0;
             if (chunkLimit == 0) {
@@ -59,5 +65,6 @@ final class DeletedFileQueue {
                 fileIds.addAndMoveToLast(fileId);
             }
         }
+        return unvisitedFileCount > 0;
     }
 }

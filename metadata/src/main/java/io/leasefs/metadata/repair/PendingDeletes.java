@@ -5,9 +5,11 @@ import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportCommand;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Sends delete commands, a bounded window per server, and remembers the unanswered ones.
@@ -65,7 +67,11 @@ final class PendingDeletes {
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
                 .setPipelineId(pipelineId);
-        if (scope.commands().addCommand(stream, message -> message.addDeletes(command))) {
+        Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
+        // The delete of a live chunk's replica rests on the other replicas as they are now, so it must not wait.
+        if (scope.replicas().isFileDeleted(chunkId.fileId())
+                ? scope.commands().addDeferredCommand(stream, appender)
+                : scope.commands().addCommand(stream, appender)) {
             deletes.commands.put(chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != 0));
             issuedCount++;
         }

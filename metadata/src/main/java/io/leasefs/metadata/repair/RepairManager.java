@@ -6,8 +6,10 @@ import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -26,9 +28,9 @@ import java.util.function.Consumer;
  * finds all others. Each step on the loop is bounded.
  */
 public final class RepairManager implements LocationSweeper.FindingListener {
-    private static final int QUEUE_LEVEL_CAPACITY = 1 << 18;
+    private static final int QUEUE_LEVEL_CAPACITY = 1 << 16;
     private static final int MAX_CHANGED_CHUNKS = 1 << 18;
-    private static final int MAX_CHANGED_CHUNKS_PER_STEP = 1024;
+    private static final int MAX_CHANGED_CHUNKS_PER_STEP = 256;
     private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
     private static final int MAX_QUEUED_CHUNKS_PER_TICK = 512;
     private static final int MAX_QUEUED_CHUNKS_PER_COPY = 8;
@@ -45,6 +47,8 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
     private final LinkedHashSet<ChunkId> changedChunks = new LinkedHashSet<>();
+    private final PacedWork queueVisits;
+    private final PacedWork deletedFileVisits;
     private boolean isStepScheduled;
     private boolean isClosed;
 
@@ -64,11 +68,19 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 copies,
                 rebalancer,
                 () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
+        queueVisits = new PacedWork(scope.loop(), chunkCount -> {
+            visitQueue(chunkCount);
+            return true;
+        });
+        deletedFileVisits =
+                new PacedWork(scope.loop(), chunkCount -> deletedFiles.visitChunks(chunkCount, this::reconcileChunk));
         delayedCloses = new DelayedCloses(scope, reconciler);
     }
 
     public void close() {
         isClosed = true;
+        queueVisits.cancelItems();
+        deletedFileVisits.cancelItems();
         delayedCloses.redirectCloses();
     }
 
@@ -89,6 +101,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         deletes.handleReport(stream, chunkId, state);
         if (scope.replicas().isFileDeleted(chunkId.fileId())) {
             deletedFiles.addFile(chunkId.fileId());
+            if (state == ReplicaState.REMOVED) {
+                return;
+            }
         }
         markChanged(chunkId);
     }
@@ -111,8 +126,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     }
 
     @Override
-    public void onChunkFound(ChunkId chunkId) {
-        if (queue.findEntry(chunkId) == null) {
+    public void onChunkFound(ChunkId chunkId, int missingCount) {
+        // A lost rack has far more chunks than the queue holds, and the others only need to be counted.
+        if (queue.findEntry(chunkId) == null
+                && (missingCount <= 0 || !queue.countOverflowIfFull(Protocols.REPLICA_COUNT - missingCount))) {
             reconcileChunk(chunkId);
         }
     }
@@ -128,9 +145,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             return;
         }
         delayedCloses.advanceCloses();
-        visitQueue(MAX_QUEUED_CHUNKS_PER_TICK);
+        queueVisits.handleItems(Math.min(MAX_QUEUED_CHUNKS_PER_TICK, queue.getMaxLevelSize()));
         rebalancer.runPeriodicWork();
-        deletedFiles.visitChunks(MAX_DELETED_CHUNKS_PER_TICK, this::reconcileChunk);
+        deletedFiles.startRotation();
+        deletedFileVisits.handleItems(MAX_DELETED_CHUNKS_PER_TICK);
         if (queue.needsRefill() || deletedFiles.needsRefill()) {
             sweeper.requestSweep();
         }

@@ -67,13 +67,19 @@ final class RepairQueue {
         } else {
             levels.get(entry.level).remove(chunkId);
         }
-        if (levels.get(level).size() >= levelCapacity) {
-            overflowCounts[level]++;
+        if (countOverflowIfFull(level)) {
             return null;
         }
         entry.level = level;
         levels.get(level).put(chunkId, entry);
         return entry;
+    }
+
+    /** Returns whether {@code level} is full, and counts one more chunk that does not fit if it is. */
+    boolean countOverflowIfFull(int level) {
+        boolean isFull = levels.get(level).size() >= levelCapacity;
+        overflowCounts[level] += isFull ? 1 : 0;
+        return isFull;
     }
 
     void removeChunk(ChunkId chunkId) {
@@ -93,6 +99,10 @@ final class RepairQueue {
     /** Returns the number of chunks of a level, including those that did not fit since the last sweep began. */
     long countChunks(int level) {
         return levels.get(level).size() + overflowCounts[level];
+    }
+
+    int getMaxLevelSize() {
+        return levels.stream().mapToInt(Map::size).max().orElseThrow();
     }
 
     /** Returns whether a level that overflowed has room again. */

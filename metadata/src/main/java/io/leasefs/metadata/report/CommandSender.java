@@ -5,7 +5,9 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.ReportCommand;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** Batches a leader's commands into one message per server and turn of the loop. */
@@ -16,6 +18,7 @@ public final class CommandSender {
     private final MetadataState state;
     private final LeaderTerm term;
     private final Map<ReportStream, ReportCommand.Builder> pendingCommands = new LinkedHashMap<>();
+    private final SequencedSet<ReportStream> urgentStreams = new LinkedHashSet<>();
     private boolean isClosed;
 
     public CommandSender(EventLoop loop, MetadataState state, LeaderTerm term) {
@@ -35,17 +38,28 @@ public final class CommandSender {
      * @return false if the stream is closed or congested; the caller tries again later
      */
     public boolean addCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
-        if (isClosed || !stream.isWritable()) {
+        if (!addDeferredCommand(stream, appender)) {
             return false;
         }
-        if (pendingCommands.isEmpty()) {
-            loop.execute(this::flushCommands);
+        if (urgentStreams.isEmpty()) {
+            loop.execute(this::flushUrgentCommands);
+        }
+        urgentStreams.add(stream);
+        return true;
+    }
+
+    /**
+     * Like {@link #addCommand}, but the item waits for another command or the server's next heartbeat. Bulk work for
+     * thousands of servers then costs the loop no further messages.
+     */
+    public boolean addDeferredCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
+        if (isClosed || !stream.isWritable()) {
+            return false;
         }
         ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder());
         appender.accept(command);
         if (countItems(command) >= MAX_ITEMS_PER_COMMAND) {
-            sendCommand(stream, command);
-            pendingCommands.remove(stream);
+            flushCommands(stream);
         }
         return true;
     }
@@ -56,12 +70,18 @@ public final class CommandSender {
         pendingCommands.clear();
     }
 
-    private void flushCommands() {
-        pendingCommands.forEach(this::sendCommand);
-        pendingCommands.clear();
+    private void flushUrgentCommands() {
+        while (!urgentStreams.isEmpty()) {
+            flushCommands(urgentStreams.removeFirst());
+        }
     }
 
-    private void sendCommand(ReportStream stream, ReportCommand.Builder command) {
+    /** Sends what is pending for {@code stream}, or drops it if the stream is closed. */
+    public void flushCommands(ReportStream stream) {
+        ReportCommand.Builder command = pendingCommands.remove(stream);
+        if (command == null) {
+            return;
+        }
         stream.sendCommand(command.setTerm(term)
                 .setPosition(LogPositions.getAppliedPosition(state))
                 .build());

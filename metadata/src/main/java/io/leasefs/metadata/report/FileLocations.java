@@ -8,14 +8,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sealed replicas of one file. Callers hold the monitor of its {@link LocationTable} shard.
  *
- * <p>A chunk is one {@code long} that packs three 21-bit {@link SlotTable slots}, with 0 for none. The sign bit marks
- * a chunk whose further slots are in the overflow map.
+ * <p>A chunk is one {@code long} that packs three 21-bit {@link SlotTable slots}. The lowest fields are used, and the
+ * others are 0. The sign bit marks a chunk whose further slots are in the overflow map.
  */
 final class FileLocations {
     static final int SLOT_BITS = 21;
@@ -38,7 +39,7 @@ final class FileLocations {
         extents = newExtents;
         sealedCount = newExtents.getCount();
         uniformVersion = newExtents.getUniformVersion();
-        if (!isFileOpen && words.length > 0) {
+        if (!isFileOpen) {
             int length = Math.max(words.length, sealedCount);
             while (length > sealedCount && words[length - 1] == 0) {
                 length--;
@@ -69,6 +70,16 @@ final class FileLocations {
         return extents != null && !extents.isEmpty(chunkIndex);
     }
 
+    /** Returns whether a chunk needs three replicas and has exactly three, all in {@code slots}. */
+    boolean isFullyReplicated(int chunkIndex, BitSet slots) {
+        long word = getWord(chunkIndex);
+        return word > 0
+                && slots.get(unpackSlot(word, 0))
+                && slots.get(unpackSlot(word, SLOT_BITS))
+                && slots.get(unpackSlot(word, 2 * SLOT_BITS))
+                && needsReplicas(chunkIndex);
+    }
+
     /** Returns whether a sealed replica matches the log. Any version matches a deleted file. */
     boolean matchesReplica(int chunkIndex, long version) {
         if (extents == null) {
@@ -81,7 +92,7 @@ final class FileLocations {
     /**
      * Records a replica, in place of an earlier slot of the same server.
      *
-     * @param slotOwners the storage id of each slot
+     * @param slotOwners the storage id of each slot, and 0 for {@link SlotTable#NO_SLOT}
      * @return false if {@code slot} was recorded already
      */
     boolean addReplica(int chunkIndex, int slot, long[] slotOwners) {
@@ -90,12 +101,23 @@ final class FileLocations {
         }
         long word = words[chunkIndex];
         long storageId = slotOwners[slot];
-        int freeShift = -1;
+        // The usual case, with no branch on the number of replicas: the highest field is free and the server is new.
+        if (word >>> (2 * SLOT_BITS) == 0
+                && slotOwners[unpackSlot(word, 0)] != storageId
+                && slotOwners[unpackSlot(word, SLOT_BITS)] != storageId) {
+            words[chunkIndex] = (word << SLOT_BITS) | slot;
+            replicaCount++;
+            return true;
+        }
+        return replaceOrOverflow(chunkIndex, slot, slotOwners);
+    }
+
+    private boolean replaceOrOverflow(int chunkIndex, int slot, long[] slotOwners) {
+        long word = words[chunkIndex];
+        long storageId = slotOwners[slot];
         for (int shift = 0; shift < PACKED_BITS; shift += SLOT_BITS) {
             int otherSlot = unpackSlot(word, shift);
-            if (otherSlot == 0) {
-                freeShift = shift;
-            } else if (slotOwners[otherSlot] == storageId) {
+            if (slotOwners[otherSlot] == storageId) {
                 words[chunkIndex] = packSlot(word, shift, slot);
                 return otherSlot != slot;
             }
@@ -108,12 +130,8 @@ final class FileLocations {
                 }
             }
         }
-        if (freeShift >= 0) {
-            words[chunkIndex] = packSlot(word, freeShift, slot);
-        } else {
-            getOverflowSlots(chunkIndex).add(slot);
-            words[chunkIndex] = word | OVERFLOW_FLAG;
-        }
+        getOverflowSlots(chunkIndex).add(slot);
+        words[chunkIndex] = word | OVERFLOW_FLAG;
         replicaCount++;
         return true;
     }

@@ -25,14 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocationSweeper {
     private static final int MAX_CHUNKS_PER_STEP = 1 << 20;
-    private static final int MAX_FINDINGS_PER_STEP = 1024;
+    private static final int MAX_FINDINGS_PER_STEP = 256;
 
     /** Receives the findings of a sweep, on the loop. */
     public interface FindingListener {
         void onSweepStart();
 
-        /** Reports a sealed chunk with more or fewer sealed replicas on members than it needs, or one to move. */
-        void onChunkFound(ChunkId chunkId);
+        /**
+         * Reports a sealed chunk with more or fewer sealed replicas on members than it needs, or one to move.
+         *
+         * @param missingCount how many such replicas it lacks, which is negative for a surplus
+         */
+        void onChunkFound(ChunkId chunkId, int missingCount);
 
         void onDeletedFileFound(long fileId);
     }
@@ -86,7 +90,9 @@ public final class LocationSweeper {
                 return;
             }
             if (listener != null) {
-                findings.chunkIds.forEach(listener::onChunkFound);
+                for (int index = 0; index < findings.chunkIds.size(); index++) {
+                    listener.onChunkFound(findings.chunkIds.get(index), findings.missingCounts.getInt(index));
+                }
                 findings.deletedFileIds.forEach(listener::onDeletedFileFound);
             }
             if (sweep.isFinished()) {
@@ -100,6 +106,7 @@ public final class LocationSweeper {
 
     private static final class Findings {
         final List<ChunkId> chunkIds = new ArrayList<>();
+        final IntList missingCounts = new IntArrayList();
         final LongList deletedFileIds = new LongArrayList();
         long scannedChunkCount;
 
@@ -114,8 +121,10 @@ public final class LocationSweeper {
         final IntList retiredSlots = slots.takeRetiredSlots();
         private final BitSet retiredSlotSet = new BitSet();
         private final IntPredicate isSlotRetired = retiredSlotSet::get;
-        private final BitSet nonMemberSlots = new BitSet();
-        private final BitSet decommissionedSlots = new BitSet();
+        private final BitSet nonMemberSlots = slots.selectSlots(server -> !server.isMember());
+        private final BitSet decommissionedSlots = slots.selectSlots(ServerState::isDecommissioned);
+        private final BitSet servingSlots =
+                slots.selectSlots(server -> server.isMember() && !server.isDecommissioned());
         private final boolean collectsFindings = listener != null;
         private final IntArrayList chunkSlots = new IntArrayList();
         private int nextShardIndex;
@@ -124,10 +133,6 @@ public final class LocationSweeper {
 
         Sweep() {
             retiredSlots.forEach(retiredSlotSet::set);
-            for (ReportStream stream : slots.getStreams()) {
-                nonMemberSlots.set(stream.slot, !stream.getServer().isMember());
-                decommissionedSlots.set(stream.slot, stream.getServer().isDecommissioned());
-            }
         }
 
         boolean isFinished() {
@@ -152,6 +157,9 @@ public final class LocationSweeper {
             int chunkLimit = file.getChunkLimit();
             findings.scannedChunkCount += chunkLimit;
             for (int chunkIndex = 0; chunkIndex < chunkLimit; chunkIndex++) {
+                if (file.isFullyReplicated(chunkIndex, servingSlots)) {
+                    continue;
+                }
                 file.removeReplicas(chunkIndex, isSlotRetired, chunkSlots);
                 if (!collectsFindings || file.isDeleted()) {
                     continue;
@@ -165,6 +173,7 @@ public final class LocationSweeper {
                 int expectedCount = file.needsReplicas(chunkIndex) ? Protocols.REPLICA_COUNT : 0;
                 if (replicaCount != expectedCount || mustMove) {
                     findings.chunkIds.add(new ChunkId(fileId, chunkIndex));
+                    findings.missingCounts.add(expectedCount - replicaCount);
                 }
             }
             if (collectsFindings && file.isDeleted()) {

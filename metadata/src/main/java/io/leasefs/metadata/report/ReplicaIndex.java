@@ -7,6 +7,7 @@ import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,19 +29,16 @@ public final class ReplicaIndex {
     final LocationTable locations;
 
     private final MetadataState state;
+    private final ServerDirectory directory;
     private final SlotTable slots;
     private final LinkedHashMap<ChunkId, List<TrackedReplica>> trackedReplicas = new LinkedHashMap<>();
     private int trackedReplicaCount;
 
-    public ReplicaIndex(MetadataState state, ServerDirectory directory) {
+    public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
         this.state = state;
+        this.directory = directory;
         slots = directory.slots;
-        locations = new LocationTable(slots::getSlotOwners);
-        state.getNamespace().iterateFiles().forEachRemaining(file -> {
-            if (file.extents().getCount() > 0) {
-                locations.putFile(file);
-            }
-        });
+        locations = store.table;
     }
 
     /** Follows a committed change. {@code after} is null for a deleted file. */
@@ -74,6 +72,18 @@ public final class ReplicaIndex {
     /** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
     public int getChunkLimit(long fileId) {
         return locations.getChunkLimit(fileId);
+    }
+
+    /** Returns the indexes of the file's nonempty chunks that have exactly three sealed replicas, all on responsive members. */
+    public BitSet findHealthyChunks(long fileId) {
+        var chunkIndexes = new BitSet();
+        BitSet responsiveSlots = directory.getResponsiveMemberSlots();
+        locations.visitFile(fileId, file -> {
+            for (int chunkIndex = 0; chunkIndex < file.getChunkLimit(); chunkIndex++) {
+                chunkIndexes.set(chunkIndex, file.isFullyReplicated(chunkIndex, responsiveSlots));
+            }
+        });
+        return chunkIndexes;
     }
 
     public boolean isFileDeleted(long fileId) {

@@ -14,6 +14,11 @@ public interface ReportListener {
 
     default void onStreamOpened(ReportStream stream) {}
 
+    default void onStreamClosed(ReportStream stream) {}
+
+    /** Reports the arrival of a heartbeat. */
+    default void onHeartbeat(ReportStream stream) {}
+
     /** Reports that the last slice of a stream was applied. */
     default void onReportComplete() {}
 

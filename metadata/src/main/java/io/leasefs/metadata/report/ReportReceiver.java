@@ -2,8 +2,9 @@ package io.leasefs.metadata.report;
 
 import static io.leasefs.metadata.report.LogPositions.POSITION_ORDER;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.MetadataState;
-import io.leasefs.metadata.report.LocationTable.SliceResult;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -17,10 +18,7 @@ import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerHello;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +41,18 @@ public final class ReportReceiver {
     /** Above this many held bytes a connection is no longer read. */
     private static final long MAX_HELD_BYTES = 1 << 20;
 
-    private static final int HELD_MESSAGE_OVERHEAD_BYTES = 256;
-    private static final ReportCommand PULL_COMMAND =
-            ReportCommand.newBuilder().setPullSliceCount(1).build();
+    private static final long HELD_MESSAGE_OVERHEAD_BYTES = 256;
 
-    private final EventLoop loop;
-    private final Executor workerPool;
+    private final SliceQueue sliceQueue;
     private final MetadataState state;
     private final ServerDirectory directory;
     private final ReplicaIndex replicas;
-    private final Set<ReportStream> streamsAwaitingLog = new LinkedHashSet<>();
+
+    /** The streams whose first held message waits for the log, in the order of that message's position. */
+    private final SetMultimap<LogPosition, ReportStream> streamsAwaitingLog =
+            MultimapBuilder.treeKeys(POSITION_ORDER).linkedHashSetValues().build();
+
+    private final SlicePuller slicePuller = new SlicePuller();
     private ReportListener listener = ReportListener.FOLLOWER;
     private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
     private long nowNanos;
@@ -64,8 +64,7 @@ public final class ReportReceiver {
             MetadataState state,
             ServerDirectory directory,
             ReplicaIndex replicas) {
-        this.loop = loop;
-        this.workerPool = workerPool;
+        this.sliceQueue = new SliceQueue(loop, workerPool, replicas.locations);
         this.state = state;
         this.directory = directory;
         this.replicas = replicas;
@@ -123,10 +122,12 @@ public final class ReportReceiver {
 
     /** Applies the messages that waited for the log. */
     public void releaseHeldMessages() {
-        if (!streamsAwaitingLog.isEmpty()) {
-            List<ReportStream> streams = new ArrayList<>(streamsAwaitingLog);
-            streamsAwaitingLog.clear();
-            streams.forEach(this::drainMessages);
+        while (!streamsAwaitingLog.isEmpty()) {
+            LogPosition position = streamsAwaitingLog.keySet().iterator().next();
+            if (isAhead(position)) {
+                return;
+            }
+            streamsAwaitingLog.removeAll(position).forEach(this::drainMessages);
         }
     }
 
@@ -143,6 +144,7 @@ public final class ReportReceiver {
             }
         }
         directory.retireStreams();
+        slicePuller.expirePulls(nowNanos);
     }
 
     public void close() {
@@ -163,7 +165,6 @@ public final class ReportReceiver {
             return null;
         }
         receiveMessage(stream, message);
-        stream.sendCommand(PULL_COMMAND);
         listener.onStreamOpened(stream);
         return stream;
     }
@@ -176,6 +177,7 @@ public final class ReportReceiver {
         if (message.hasHeartbeat()) {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
+            listener.onHeartbeat(stream);
             if (stream.isWritable()) {
                 stream.answerHeartbeat(membershipSource.get());
             }
@@ -198,7 +200,7 @@ public final class ReportReceiver {
     private void drainMessages(ReportStream stream) {
         while (!stream.getServer().isSliceInFlight && !stream.heldMessages.isEmpty()) {
             if (isAhead(stream.heldMessages.element().getSeenPosition())) {
-                streamsAwaitingLog.add(stream);
+                streamsAwaitingLog.put(stream.heldMessages.element().getSeenPosition(), stream);
                 return;
             }
             ReportMessage message = stream.heldMessages.remove();
@@ -208,8 +210,7 @@ public final class ReportReceiver {
     }
 
     private static long computeHeldBytes(ReportMessage message) {
-        return HELD_MESSAGE_OVERHEAD_BYTES
-                + (message.hasSlice() ? 20L * message.getSlice().getVersionsCount() : message.getSerializedSize());
+        return HELD_MESSAGE_OVERHEAD_BYTES + message.getSerializedSize();
     }
 
     private static void updateHeldBytes(ReportStream stream, long byteCountChange) {
@@ -233,7 +234,8 @@ public final class ReportReceiver {
             case TERM_REJECTED -> listener.onTermRejected(stream, message.getTermRejected());
             case FENCE_RESULTS -> listener.onFenceResults(stream, message.getFenceResults());
             case COPY_RESULT -> listener.onCopyResult(message.getCopyResult());
-            case HELLO, BODY_NOT_SET -> {}
+            case HELLO -> slicePuller.requestSlice(stream);
+            case BODY_NOT_SET -> {}
         }
     }
 
@@ -254,26 +256,27 @@ public final class ReportReceiver {
 
     private void startSlice(ReportStream stream, SealedSlice slice) {
         stream.getServer().isSliceInFlight = true;
-        int slot = stream.slot;
-        WorkerTasks.runOnWorker(
-                workerPool,
-                loop,
-                () -> replicas.locations.applySlice(slice, slot),
-                result -> finishSlice(stream, slice.getIsLast(), result));
+        var cursor = new SliceCursor(slice, stream.slot);
+        sliceQueue.submitSlice(
+                cursor, slicePuller.getPullCount(), () -> finishSlice(stream, slice.getIsLast(), cursor));
     }
 
-    private void finishSlice(ReportStream stream, boolean isLast, SliceResult result) {
+    private void finishSlice(ReportStream stream, boolean isLast, SliceCursor cursor) {
         ServerState server = stream.getServer();
         server.isSliceInFlight = false;
+        slicePuller.finishPull(stream);
+        if (cursor.reader.isMalformed()) {
+            rejectStream(stream, "a slice has an invalid varint or a chunk index above 2^31 - 1");
+        }
         if (stream.isOpen) {
-            stream.sealedDigest ^= result.digestChange();
-            applyReports(stream, result.unmatchedReplicas());
+            stream.sealedDigest ^= cursor.digestChange;
+            applyReports(stream, cursor.unmatchedReplicas);
         }
         if (stream.isOpen && isLast) {
             stream.isReportComplete = true;
             listener.onReportComplete();
         } else if (stream.isOpen) {
-            stream.sendCommand(PULL_COMMAND);
+            slicePuller.requestSlice(stream);
         }
         drainMessages(server.getStream());
     }
@@ -287,7 +290,11 @@ public final class ReportReceiver {
     }
 
     private void closeStream(ReportStream stream) {
-        streamsAwaitingLog.remove(stream);
+        if (!stream.heldMessages.isEmpty()) {
+            streamsAwaitingLog.remove(stream.heldMessages.element().getSeenPosition(), stream);
+        }
         directory.closeStream(stream);
+        listener.onStreamClosed(stream);
+        slicePuller.finishPull(stream);
     }
 }

@@ -3,11 +3,10 @@ package io.leasefs.metadata.report;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerHello;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the form of a report message before any part of it is applied or logged. */
+/** Checks the form of a report message before any part of it is applied or logged. A worker checks a slice. */
 final class ReportValidator {
     private static final int MAX_LABEL_LENGTH = 512;
 
@@ -20,10 +19,9 @@ final class ReportValidator {
         }
         return switch (message.getBodyCase()) {
             case HELLO -> findHelloViolation(message.getHello());
-            case SLICE -> findSliceViolation(message.getSlice());
             case CHANGES -> findChangeViolation(message);
             case BODY_NOT_SET -> "the message has no known body";
-            case HEARTBEAT, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT -> null;
+            case SLICE, HEARTBEAT, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT -> null;
         };
     }
 
@@ -36,19 +34,6 @@ final class ReportValidator {
                 || address.length() > MAX_LABEL_LENGTH
                 || hello.getFailureDomain().length() > MAX_LABEL_LENGTH) {
             return "name, address and failure_domain are limited to " + MAX_LABEL_LENGTH + " characters";
-        }
-        return null;
-    }
-
-    private static @Nullable String findSliceViolation(SealedSlice slice) {
-        int replicaCount = slice.getFileIdDeltasCount();
-        if (slice.getChunkIndexesCount() != replicaCount || slice.getVersionsCount() != replicaCount) {
-            return "the columns of a slice differ in length";
-        }
-        for (int index = 0; index < replicaCount; index++) {
-            if (slice.getChunkIndexes(index) < 0) {
-                return "a chunk_index in a slice exceeds 2^31 - 1";
-            }
         }
         return null;
     }

@@ -7,6 +7,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
 public final class ServerDirectory {
-    final SlotTable slots = new SlotTable();
+    final SlotTable slots;
 
     private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
     private final ChunkServerTable registrations;
@@ -23,7 +24,10 @@ public final class ServerDirectory {
     /** Null after a change of any server's eligibility. */
     private @Nullable ReplicaPlacer<ServerState> placer;
 
-    public ServerDirectory(ChunkServerTable registrations, long chunkSizeBytes) {
+    private @Nullable BitSet responsiveMemberSlots;
+
+    public ServerDirectory(ChunkServerTable registrations, long chunkSizeBytes, LocationStore store) {
+        this.slots = store.slots;
         this.registrations = registrations;
         this.chunkSizeBytes = chunkSizeBytes;
     }
@@ -64,12 +68,24 @@ public final class ServerDirectory {
         return placer;
     }
 
+    BitSet getResponsiveMemberSlots() {
+        if (responsiveMemberSlots == null) {
+            responsiveMemberSlots = slots.selectSlots(server -> server.isResponsive && server.isMember());
+        }
+        return responsiveMemberSlots;
+    }
+
+    private void invalidateCaches() {
+        placer = null;
+        responsiveMemberSlots = null;
+    }
+
     /** Takes over the log's current record of a server. */
     public void updateRegistration(long storageId) {
         ServerState server = servers.get(storageId);
         if (server != null) {
             server.registration = registrations.findServer(storageId);
-            placer = null;
+            invalidateCaches();
         }
     }
 
@@ -109,14 +125,14 @@ public final class ServerDirectory {
         server.usage = usage;
         server.assignedReplicaCount = 0;
         if (hadSpace != hasSpace(server)) {
-            placer = null;
+            invalidateCaches();
         }
     }
 
     void setResponsive(ServerState server, boolean isResponsive) {
         if (server.isResponsive != isResponsive) {
             server.isResponsive = isResponsive;
-            placer = null;
+            invalidateCaches();
         }
     }
 
@@ -141,6 +157,7 @@ public final class ServerDirectory {
                 slots.retireSlot(stream.slot);
             }
             retiredStreams.clear();
+            responsiveMemberSlots = null;
             if (server.streams.isEmpty()) {
                 iterator.remove();
             }

@@ -4,8 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +66,15 @@ final class SlotTable {
         return slotOwners;
     }
 
-    List<ReportStream> getStreams() {
-        return streamsBySlot.stream().filter(Objects::nonNull).toList();
+    /** Returns the slots in use whose server matches {@code filter}. */
+    BitSet selectSlots(Predicate<ServerState> filter) {
+        var slots = new BitSet();
+        for (ReportStream stream : streamsBySlot) {
+            if (stream != null && filter.test(stream.getServer())) {
+                slots.set(stream.slot);
+            }
+        }
+        return slots;
     }
 
     boolean hasRetiredSlots() {

@@ -12,6 +12,7 @@ import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Answers clients' questions about replicas from whatever has been reported, complete or not. */
@@ -41,8 +42,11 @@ final class LocationReader {
     }
 
     FileHealth computeHealth(FileInode file) {
-        FileHealth.Builder health = FileHealth.newBuilder();
-        for (int chunkIndex = 0; chunkIndex < file.extents().getCount(); chunkIndex++) {
+        BitSet healthyChunks = replicas.findHealthyChunks(file.id());
+        FileHealth.Builder health = FileHealth.newBuilder().setChunkCount(healthyChunks.cardinality());
+        for (int chunkIndex = healthyChunks.nextClearBit(0);
+                chunkIndex < file.extents().getCount();
+                chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {
             if (!file.extents().isEmpty(chunkIndex)) {
                 addChunk(
                         health,

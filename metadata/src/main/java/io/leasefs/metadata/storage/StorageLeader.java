@@ -191,6 +191,16 @@ final class StorageLeader implements ReportListener {
     }
 
     @Override
+    public void onStreamClosed(ReportStream stream) {
+        scope.commands().flushCommands(stream);
+    }
+
+    @Override
+    public void onHeartbeat(ReportStream stream) {
+        scope.commands().flushCommands(stream);
+    }
+
+    @Override
     public void onReportComplete() {
         sweeper.requestSweep();
     }
@@ -260,8 +270,10 @@ final class StorageLeader implements ReportListener {
         boolean hasLogGrown = scope.state().getAppliedIndex() != announcedIndex;
         announcedIndex = scope.state().getAppliedIndex();
         for (ServerState server : scope.directory().getServers()) {
-            if (server.isResponsive() && (hasLogGrown || !server.getStream().hasAcceptedTerm(scope.term()))) {
+            if (server.isResponsive() && !server.getStream().hasAcceptedTerm(scope.term())) {
                 scope.commands().sendPosition(server.getStream());
+            } else if (hasLogGrown) {
+                scope.commands().addDeferredCommand(server.getStream(), _ -> {});
             }
         }
     }

@@ -6,7 +6,9 @@ import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateListener;
+import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportReceiver;
@@ -57,23 +59,30 @@ public final class StorageManager {
     private final LocationSweeper sweeper;
     private final LocationReader locationReader;
     private final PipelineAllocator allocator;
+    private final PacedWork trackedChunkVisits;
     private EventLoop.Timer tickTimer;
     private long lastTickNanoTime;
     private int ticksUntilTrackedPass;
     private int unvisitedTrackedCount;
     private @Nullable StorageLeader leader;
 
-    /** Takes over {@code state}, which may come from an image, and registers its own listener with it. */
-    public StorageManager(EventLoop loop, Executor workerPool, MetadataSettings settings, MetadataState state) {
+    /** Takes over {@code state} and {@code locations}, which has its files, and registers a listener with the state. */
+    public StorageManager(
+            EventLoop loop,
+            Executor workerPool,
+            MetadataSettings settings,
+            MetadataState state,
+            LocationStore locations) {
         this.loop = loop;
         this.settings = settings;
         this.state = state;
-        directory = new ServerDirectory(state.getChunkServers(), settings.chunkSizeBytes());
-        replicas = new ReplicaIndex(state, directory);
+        directory = new ServerDirectory(state.getChunkServers(), settings.chunkSizeBytes(), locations);
+        replicas = new ReplicaIndex(state, directory, locations);
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
         locationReader = new LocationReader(replicas);
         allocator = new PipelineAllocator(directory, settings.chunkSizeBytes());
+        trackedChunkVisits = new PacedWork(loop, this::visitTrackedChunks);
         lastTickNanoTime = loop.getNanoTime();
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         state.addListener(new ChangeListener());
@@ -83,6 +92,7 @@ public final class StorageManager {
     public void close() {
         onLeaderStop();
         tickTimer.cancel();
+        trackedChunkVisits.cancelItems();
         receiver.close();
         sweeper.close();
     }
@@ -183,23 +193,29 @@ public final class StorageManager {
         lastTickNanoTime += elapsedNanos;
         receiver.advanceClock(Math.min(elapsedNanos, 2 * TICK_INTERVAL_NANOS));
         sweeper.startPendingSweep();
-        visitTrackedChunks();
+        advanceTrackedPass();
     }
 
     /** Revisits all tracked chunks in passes, which repeats every command whose effect was not reported. */
-    private void visitTrackedChunks() {
+    private void advanceTrackedPass() {
         if (--ticksUntilTrackedPass <= 0 && unvisitedTrackedCount == 0) {
             ticksUntilTrackedPass = TICKS_PER_TRACKED_PASS;
             unvisitedTrackedCount = replicas.getTrackedChunkCount();
         }
+        trackedChunkVisits.handleItems(MAX_TRACKED_CHUNKS_PER_TICK);
+    }
+
+    /** Returns whether the pass has more chunks. */
+    private boolean visitTrackedChunks(int maxChunkCount) {
         unvisitedTrackedCount = Math.min(unvisitedTrackedCount, replicas.getTrackedChunkCount());
-        for (int count = Math.min(unvisitedTrackedCount, MAX_TRACKED_CHUNKS_PER_TICK); count > 0; count--) {
+        for (int count = Math.min(unvisitedTrackedCount, maxChunkCount); count > 0; count--) {
             unvisitedTrackedCount--;
             ChunkId chunkId = replicas.rotateTrackedChunks();
             if (leader != null) {
                 leader.revisitChunk(chunkId);
             }
         }
+        return unvisitedTrackedCount > 0;
     }
 
     private final class ChangeListener implements StateListener {

@@ -3,9 +3,11 @@ package io.leasefs.metadata.report;
 import static io.leasefs.metadata.namespace.StateDriver.createSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.ReplicaReport;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +31,7 @@ class LocationTableTest {
 
     /** Slots {@code n} and {@code n + SERVER_COUNT} are two streams of one server. */
     private final long[] slotOwners = LongStream.rangeClosed(0, 2 * SERVER_COUNT)
-            .map(slot -> slot % SERVER_COUNT + 100)
+            .map(slot -> slot == SlotTable.NO_SLOT ? 0 : slot % SERVER_COUNT + 100)
             .toArray();
 
     private final LocationTable table = new LocationTable(() -> slotOwners);
@@ -63,20 +66,21 @@ class LocationTableTest {
     @Test
     void sliceReturnsReplicasThatTheLogDoesNotConfirm() throws IOException {
         FileInode file = addFile("/file", 2);
-        SealedSlice slice = SealedSlice.newBuilder()
-                .addAllFileIdDeltas(List.of(file.id(), 0L, 0L, 1L << 40))
-                .addAllChunkIndexes(List.of(0, 1, Integer.MAX_VALUE, 0))
-                .addAllVersions(List.of(file.epoch(), file.epoch() + 1, file.epoch(), file.epoch()))
-                .build();
+        var writer = new SliceWriter();
+        writer.addReplica(file.id(), 0, file.epoch());
+        writer.addReplica(file.id(), 1, file.epoch() + 1);
+        writer.addReplica(file.id(), Integer.MAX_VALUE, file.epoch());
+        writer.addReplica(1L << 40, 0, file.epoch());
+        SealedSlice slice = writer.buildSlice(false);
 
-        LocationTable.SliceResult result = table.applySlice(slice, 1);
+        SliceCursor result = applySlice(slice, 1);
 
-        assertThat(result.unmatchedReplicas())
+        assertThat(result.unmatchedReplicas)
                 .extracting(ReplicaReport::getChunkIndex)
                 .containsExactly(1, Integer.MAX_VALUE, 0);
-        assertThat(result.digestChange()).isEqualTo(ChunkId.computeDigest(file.id(), 0));
+        assertThat(result.digestChange).isEqualTo(ChunkId.computeDigest(file.id(), 0));
         assertThat(listSlots(new ChunkId(file.id(), 0))).containsExactly(1);
-        assertThat(table.applySlice(slice, 1).digestChange()).isZero();
+        assertThat(applySlice(slice, 1).digestChange).isZero();
     }
 
     @Test
@@ -103,14 +107,12 @@ class LocationTableTest {
                 driver.addChunk(lease, chunkIndex);
                 driver.sealChunks(lease, 0, createSeal(chunkIndex, chunkIndex, chunkIndex + 1));
                 table.putFile(driver.getFile("/file"));
-                SealedSlice slice = SealedSlice.newBuilder()
-                        .addFileIdDeltas(lease.getFileId())
-                        .addChunkIndexes(chunkIndex)
-                        .addVersions(lease.getEpoch())
-                        .build();
+                var writer = new SliceWriter();
+                writer.addReplica(lease.getFileId(), chunkIndex, lease.getEpoch());
+                SealedSlice slice = writer.buildSlice(false);
                 IntStream.rangeClosed(1, 4)
-                        .forEach(slot -> results.add(
-                                CompletableFuture.runAsync(() -> table.applySlice(slice, slot), workerPool)));
+                        .forEach(slot ->
+                                results.add(CompletableFuture.runAsync(() -> applySlice(slice, slot), workerPool)));
             }
             driver.closeFile(lease, chunkCount);
             table.putFile(driver.getFile("/file"));
@@ -120,6 +122,64 @@ class LocationTableTest {
         for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
             assertThat(listSlots(new ChunkId(lease.getFileId(), chunkIndex))).containsExactlyInAnyOrder(1, 2, 3, 4);
         }
+    }
+
+    @Test
+    void mergedSlicesKeepTheirOwnReplicasAndDigests() throws IOException {
+        var random = new SplittableRandom(2);
+        List<SliceWriter> writers =
+                Stream.generate(SliceWriter::new).limit(SERVER_COUNT).toList();
+        long[] expectedDigests = new long[SERVER_COUNT];
+        Map<ChunkId, List<Integer>> expectedSlots = new HashMap<>();
+        for (int fileIndex = 0; fileIndex < 2500; fileIndex++) {
+            FileInode file = addFile("/file-" + fileIndex, 2);
+            var chunkId = new ChunkId(file.id(), random.nextInt(2));
+            List<Integer> slots = new ArrayList<>();
+            // Each server starts at another file, and has another share of the chunks.
+            for (int serverIndex = 0; serverIndex < SERVER_COUNT; serverIndex++) {
+                if (fileIndex >= 400 * serverIndex && random.nextInt(serverIndex + 1) == 0) {
+                    writers.get(serverIndex).addReplica(file.id(), chunkId.chunkIndex(), file.epoch());
+                    expectedDigests[serverIndex] ^= chunkId.computeDigest();
+                    slots.add(serverIndex + 1);
+                }
+            }
+            expectedSlots.put(chunkId, slots);
+        }
+        List<SliceCursor> cursors = IntStream.range(0, SERVER_COUNT)
+                .mapToObj(index -> new SliceCursor(writers.get(index).buildSlice(true), index + 1))
+                .toList();
+
+        new SliceMerger(table).applySlices(cursors);
+
+        expectedSlots.forEach(
+                (chunkId, slots) -> assertThat(listSlots(chunkId)).containsExactlyInAnyOrderElementsOf(slots));
+        assertThat(cursors.stream().mapToLong(cursor -> cursor.digestChange).toArray())
+                .isEqualTo(expectedDigests);
+    }
+
+    @Test
+    void sliceEndsAtItsFirstMalformedReplica() throws IOException {
+        FileInode file = addFile("/file", 2);
+        var writer = new SliceWriter();
+        writer.addReplica(file.id(), 0, file.epoch());
+        ByteString validBytes = writer.buildSlice(true).getReplicas();
+        writer.addReplica(file.id(), -1, file.epoch());
+        writer.addReplica(file.id(), 1, file.epoch());
+        SealedSlice truncatedSlice = SealedSlice.newBuilder()
+                .setReplicas(validBytes.substring(0, validBytes.size() - 1))
+                .build();
+
+        assertThat(applySlice(writer.buildSlice(true), 1).reader.isMalformed()).isTrue();
+        assertThat(applySlice(truncatedSlice, 2).reader.isMalformed()).isTrue();
+
+        assertThat(listSlots(new ChunkId(file.id(), 0))).containsExactly(1);
+        assertThat(listSlots(new ChunkId(file.id(), 1))).isEmpty();
+    }
+
+    private SliceCursor applySlice(SealedSlice slice, int slot) {
+        var cursor = new SliceCursor(slice, slot);
+        new SliceMerger(table).applySlices(List.of(cursor));
+        return cursor;
     }
 
     private List<Integer> listSlots(ChunkId chunkId) {

@@ -1,21 +1,38 @@
 package io.leasefs.protocol.report;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.leasefs.protocol.wire.SealedSlice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Encodes one {@link SealedSlice}. */
 public final class SliceWriter {
-    private final SealedSlice.Builder slice = SealedSlice.newBuilder();
+    private final ByteString.Output bytes = ByteString.newOutput();
+    private final CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     private long previousFileId;
 
     /** Appends a replica whose chunk id is above that of the previous one. */
     public void addReplica(long fileId, int chunkIndex, long version) {
-        slice.addFileIdDeltas(fileId - previousFileId)
-                .addChunkIndexes(chunkIndex)
-                .addVersions(version);
+        try {
+            output.writeUInt64NoTag(fileId - previousFileId);
+            output.writeUInt32NoTag(chunkIndex);
+            output.writeUInt64NoTag(version);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
         previousFileId = fileId;
     }
 
     public SealedSlice buildSlice(boolean isLast) {
-        return slice.setIsLast(isLast).build();
+        try {
+            output.flush();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return SealedSlice.newBuilder()
+                .setReplicas(bytes.toByteString())
+                .setIsLast(isLast)
+                .build();
     }
 }

@@ -4,11 +4,11 @@ import io.leasefs.chunkserver.ChunkServer;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.SealedSlice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -101,11 +101,8 @@ public final class SimulatedChunkServer extends SimulatedNode {
         for (ReplicaReport replica : message.getChanges().getReplicasList()) {
             visitor.accept(new ChunkId(replica.getFileId(), replica.getChunkIndex()), replica.getState());
         }
-        SealedSlice slice = message.getSlice();
-        long fileId = 0;
-        for (int index = 0; index < slice.getChunkIndexesCount(); index++) {
-            fileId += slice.getFileIdDeltas(index);
-            visitor.accept(new ChunkId(fileId, slice.getChunkIndexes(index)), ReplicaState.SEALED);
+        for (var reader = new SliceReader(message.getSlice()); reader.readReplica(); ) {
+            visitor.accept(new ChunkId(reader.getFileId(), reader.getChunkIndex()), ReplicaState.SEALED);
         }
     }
 

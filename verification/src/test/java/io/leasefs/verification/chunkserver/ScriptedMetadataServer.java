@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -110,13 +111,11 @@ final class ScriptedMetadataServer {
         }
 
         private void applySlice(SealedSlice slice) {
-            long fileId = 0;
-            for (int index = 0; index < slice.getVersionsCount(); index++) {
-                fileId += slice.getFileIdDeltas(index);
+            for (var reader = new SliceReader(slice); reader.readReplica(); ) {
                 applyReport(ReplicaReport.newBuilder()
-                        .setFileId(fileId)
-                        .setChunkIndex(slice.getChunkIndexes(index))
-                        .setVersion(slice.getVersions(index))
+                        .setFileId(reader.getFileId())
+                        .setChunkIndex(reader.getChunkIndex())
+                        .setVersion(reader.getVersion())
                         .setState(ReplicaState.SEALED)
                         .build());
             }

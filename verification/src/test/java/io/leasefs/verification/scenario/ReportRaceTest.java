@@ -14,12 +14,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
@@ -44,13 +46,22 @@ class ReportRaceTest extends ScenarioFixture {
     private static final int LAST_CHUNK_INDEX = 3;
 
     /** A slice that follows the one with chunk 0. */
-    private static final Predicate<Envelope> LATER_SLICE = SLICE.and(
-            matchReport(report -> !report.getSlice().getChunkIndexesList().contains(0)));
+    private static final Predicate<Envelope> LATER_SLICE =
+            SLICE.and(matchReport(report -> !containsFirstChunk(report.getSlice())));
 
     enum ReplayOrder {
         EDITS_BEFORE_REPORTS,
         EDITS_BETWEEN_REPORTS,
         EDITS_AFTER_REPORTS
+    }
+
+    private static boolean containsFirstChunk(SealedSlice slice) {
+        for (var reader = new SliceReader(slice); reader.readReplica(); ) {
+            if (reader.getChunkIndex() == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Test

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -23,7 +25,6 @@ import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
@@ -60,7 +61,8 @@ class MetadataLossTest {
     @BeforeEach
     void startServers() {
         loop.execute(() -> {
-            storage = new StorageManager(loop, leaderProcess.createWorkerPool(1000), MetadataSettings.DEFAULT, state);
+            storage = new StorageManager(
+                    loop, leaderProcess.createWorkerPool(1000), MetadataSettings.DEFAULT, state, new LocationStore());
             leaderProcess.listen(Protocols.REPORT, () -> loop, storage::acceptConnection);
             storage.onLeaderStart(new SingleMemberContext());
         });
@@ -144,12 +146,9 @@ class MetadataLossTest {
                 sendMessage(ReportMessage.newBuilder().setTermAccepted(command.getTerm()));
             }
             if (command.getPullSliceCount() > 0) {
-                sendMessage(ReportMessage.newBuilder()
-                        .setSlice(SealedSlice.newBuilder()
-                                .addFileIdDeltas(LOST_CHUNK.fileId())
-                                .addChunkIndexes(LOST_CHUNK.chunkIndex())
-                                .addVersions(1)
-                                .setIsLast(true)));
+                var slice = new SliceWriter();
+                slice.addReplica(LOST_CHUNK.fileId(), LOST_CHUNK.chunkIndex(), 1);
+                sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(true)));
             }
         }
 

@@ -1,0 +1,42 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.function.IntPredicate;
+
+/** Divides bulk work on the loop into steps of well under a millisecond, with pauses in which edits run. */
+public final class PacedWork {
+    private static final int MAX_ITEMS_PER_STEP = 128;
+    private static final long PAUSE_NANOS = 1_000_000;
+
+    private final EventLoop loop;
+    private final IntPredicate step;
+    private int remainingCount;
+    private boolean isStepScheduled;
+
+    /** Creates idle work. {@code step} handles up to the given number of items, and returns false if no more are due. */
+    public PacedWork(EventLoop loop, IntPredicate step) {
+        this.loop = loop;
+        this.step = step;
+    }
+
+    /** Replaces the number of items that are still to be handled. Unless a step is scheduled, the first runs now. */
+    public void handleItems(int itemCount) {
+        remainingCount = itemCount;
+        if (!isStepScheduled) {
+            runStep();
+        }
+    }
+
+    public void cancelItems() {
+        remainingCount = 0;
+    }
+
+    private void runStep() {
+        int itemCount = Math.min(remainingCount, MAX_ITEMS_PER_STEP);
+        remainingCount -= itemCount;
+        isStepScheduled = itemCount > 0 && step.test(itemCount) && remainingCount > 0;
+        if (isStepScheduled) {
+            loop.schedule(PAUSE_NANOS, this::runStep);
+        }
+    }
+}
