@@ -1,5 +1,13 @@
 package io.leasefs.hadoop;
 
+import io.leasefs.client.ClientConfig;
+import java.util.Set;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.security.Token;
+import java.nio.file.Files;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.hadoop.fs.CreateFlag.APPEND;
 import static org.apache.hadoop.fs.CreateFlag.CREATE;
@@ -31,6 +39,7 @@ import org.apache.hadoop.fs.LeaseRecoverable;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.test.LambdaTestUtils;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -261,4 +270,25 @@ final class FileSystemTest {
             return new String(input.readAllBytes(), UTF_8);
         }
     }
+
+@Test
+void worksInsideTokenPrefixAndThrowsAccessControlExceptionOutside() throws IOException {
+LocalCluster cluster = SharedCluster.getCluster();
+var configFile = cluster.getDirectory().resolve("job.properties");
+try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
+Token token = admin.createToken("job", Set.of(Permission.READ, Permission.WRITE), List.of("/jobs/1"));
+Files.writeString(configFile, Files.readString(cluster.getClientConfigFile()).replaceAll("token=.*", "token=" + token.revealText()));
+}
+var jobConfiguration = new Configuration();
+jobConfiguration.set("fs.leasefs.config", configFile.toString());
+try (FileSystem jobFileSystem = FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, jobConfiguration)) {
+jobFileSystem.create(new Path("/jobs/1/attempt/part")).close();
+
+assertThat(jobFileSystem.rename(new Path("/jobs/1/attempt"), new Path("/jobs/1/output"))).isTrue();
+assertThat(jobFileSystem.listStatus(new Path("/jobs/1/output"))).hasSize(1);
+assertThatThrownBy(() -> jobFileSystem.listStatus(new Path("/jobs"))).isInstanceOf(AccessControlException.class);
+assertThatThrownBy(() -> jobFileSystem.rename(new Path("/jobs/1/output"), new Path("/jobs/2"))).isInstanceOf(AccessControlException.class);
+assertThatThrownBy(() -> jobFileSystem.delete(new Path("/jobs"), true)).isInstanceOf(AccessControlException.class);
+}
+}
 }

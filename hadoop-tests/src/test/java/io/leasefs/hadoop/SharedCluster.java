@@ -36,7 +36,7 @@ final class SharedCluster {
     private static LocalCluster startCluster() {
         try {
             LocalCluster cluster = LocalCluster.startTemporary(
-                    ClusterSettings.DEFAULT.withBasePort(0).withChunkSizeBytes(CHUNK_SIZE_BYTES));
+                    ClusterSettings.DEFAULT.withTls(true).withChunkSizeBytes(CHUNK_SIZE_BYTES));
             // The lower priority runs this hook after the one that closes Hadoop's cached file systems.
             ShutdownHookManager.get()
                     .addShutdownHook(() -> stopCluster(cluster), FileSystem.SHUTDOWN_HOOK_PRIORITY - 1);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 
 /** Translates the client's error codes to the exception types, and the message prefixes, that HDFS uses. */
@@ -28,7 +29,8 @@ final class HadoopExceptions {
             case NOT_FOUND -> new FileNotFoundException(error.getMessage());
             case ALREADY_EXISTS, IS_DIRECTORY -> new FileAlreadyExistsException(error.getMessage());
             case NOT_DIRECTORY -> new ParentNotDirectoryException(error.getMessage());
-            default -> error;
+            case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessControlException(error.getMessage());
+default -> error;
         };
     }
 

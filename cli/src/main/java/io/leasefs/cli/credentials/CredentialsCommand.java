@@ -37,7 +37,7 @@ public final class CredentialsCommand {
                 paramLabel = "HOST",
                 split = ",",
                 description =
-                        "A name, wildcard or IP address by which HTTPS clients reach gateways and monitoring ports. Nodes and LeaseFS clients need none.")
+                        "A name, wildcard or IP address by which HTTPS clients reach gateways and status pages. Nodes and LeaseFS clients need none.")
         List<String> hosts = new ArrayList<>();
 
         @Option(
@@ -61,7 +61,7 @@ public final class CredentialsCommand {
                     Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS));
         }
 
-        /** Every role's certificate holds the hosts, so one that matches a role's name would give that role to all. */
+        /** A host that matches a role's name would give that role to the gateways. */
         private String validateHost(String text) {
             String host = text.toLowerCase(Locale.ROOT);
             if (!InetAddresses.isInetAddress(host)

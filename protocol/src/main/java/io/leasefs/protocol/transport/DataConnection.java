@@ -35,6 +35,9 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     /** Above every request that carries a grant. */
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
 
+/** Bounds the refusals that wait in the send queue of a peer that does not read. */
+private static final int MAX_UNAUTHENTICATED_FRAME_COUNT = 256;
+
     private final Channel channel;
     private final ReceiveBuffer receiveBuffer;
     private final boolean hasTls;
@@ -50,6 +53,8 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
     /** Null on the connecting side, and once the peer is authenticated. */
     private @Nullable Runnable authenticationHandler;
+
+private int unauthenticatedFrameCount;
 
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
@@ -227,7 +232,10 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
             return false;
         }
         releaseFrame();
-        R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
+if (authenticationHandler != null && ++unauthenticatedFrameCount > MAX_UNAUTHENTICATED_FRAME_COUNT) {
+throw LeaseFsException.create(ErrorCode.UNAVAILABLE, "received %d frames without a valid grant", unauthenticatedFrameCount);
+}
+R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
         input.skipBytes(PREFIX_BYTES + (int) messageLength);
         ByteBuf payload = receiveBuffer.readPayload((int) payloadLength);
         deliverMessage(message, payload);

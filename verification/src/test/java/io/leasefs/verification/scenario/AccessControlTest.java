@@ -1,5 +1,16 @@
 package io.leasefs.verification.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.leasefs.protocol.pipeline.WriteStream;
+import io.leasefs.protocol.wire.Pipeline;
+import io.netty.buffer.ByteBuf;
+import io.leasefs.verification.simulation.SimulatedProcess;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.CreateReplica;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.pipeline.PipelinePool;
+
 import static io.leasefs.protocol.security.Permission.ADMIN;
 import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.WRITE;
@@ -218,8 +229,45 @@ final class AccessControlTest extends ScenarioFixture {
         keptRecording.closeFile();
     }
 
-    @Test
-    void viewNeverUsesTokenOfItsParentAndEndsOnlyIdleSessions() throws IOException {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void revocationEndsWriteStreamOfChunkThatWasNeverLogged(boolean isDataReported) throws IOException {
+Token token = createToken("camera", "/cameras/1", WRITE);
+SimulatedClient camera = createClient(token);
+Recording recording = trackRecording(camera, camera.createFile(OWN_PATH).getAsyncWriter());
+long fileId = recording.getFileId();
+long epoch = recording.getFile().epoch();
+Pipeline pipeline = sendRequest(token, "allocate { lease { file_id: %d epoch: %d } }".formatted(fileId, epoch)).getPipeline();
+SimulatedProcess process = network.addHost("writer").startProcess();
+List<Failure> failures = new ArrayList<>();
+WriteStream stream = new PipelinePool(process.createLoop(), process).openWriteStream(
+CreateReplica.newBuilder().setFileId(fileId).setChunkIndex(100).setVersion(epoch).setPipelineId(1).setCapacityBytes(CHUNK_BYTES).addAllMembers(pipeline.getMembersList()).setGrant(pipeline.getGrant()).build(),
+new WriteStream.Listener() {
+@Override public void onCreated() {}
+
+@Override public void onAcknowledged(Progress progress) {}
+
+@Override public void onFailure(Failure failure) {
+failures.add(failure);
+}
+});
+runForSeconds(1);
+ByteBuf packet = process.getAllocator().buffer().writeZero(Packets.HEADER_BYTES + 10);
+Packets.setHeader(packet, 0, fileId, 0, 10, true);
+stream.appendPackets(packet);
+runForSeconds(1);
+if (isDataReported) {
+cluster.getChunkServers().forEach(server -> network.resetConnections(server.getHost(), cluster.waitForLeader().getHost()));
+runForSeconds(5);
+}
+assertThat(failures).isEmpty();
+
+cluster.waitForResult(client.getAsyncClient().revokeToken("camera"));
+
+waitUntil(() -> !failures.isEmpty(), 60);
+}
+
+@Test void viewNeverUsesTokenOfItsParentAndEndsOnlyIdleSessions() throws IOException {
         AsyncClient root = client.getAsyncClient();
         assertFailure(root.withToken(Token.fromText("")).getStatus("/"), UnauthenticatedException.class);
         assertFailure(root.withToken(Token.fromText("x")).createDirectory("/x", false), UnauthenticatedException.class);
