@@ -1,13 +1,5 @@
 package io.leasefs.hadoop;
 
-import io.leasefs.client.ClientConfig;
-import java.util.Set;
-import io.leasefs.protocol.security.Permission;
-import io.leasefs.cli.cluster.LocalCluster;
-import io.leasefs.client.LeaseFsClient;
-import io.leasefs.protocol.security.Token;
-import java.nio.file.Files;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.hadoop.fs.CreateFlag.APPEND;
 import static org.apache.hadoop.fs.CreateFlag.CREATE;
@@ -15,14 +7,21 @@ import static org.apache.hadoop.fs.CreateFlag.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
@@ -39,8 +38,8 @@ import org.apache.hadoop.fs.LeaseRecoverable;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.test.LambdaTestUtils;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
@@ -271,24 +270,31 @@ final class FileSystemTest {
         }
     }
 
-@Test
-void worksInsideTokenPrefixAndThrowsAccessControlExceptionOutside() throws IOException {
-LocalCluster cluster = SharedCluster.getCluster();
-var configFile = cluster.getDirectory().resolve("job.properties");
-try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
-Token token = admin.createToken("job", Set.of(Permission.READ, Permission.WRITE), List.of("/jobs/1"));
-Files.writeString(configFile, Files.readString(cluster.getClientConfigFile()).replaceAll("token=.*", "token=" + token.revealText()));
-}
-var jobConfiguration = new Configuration();
-jobConfiguration.set("fs.leasefs.config", configFile.toString());
-try (FileSystem jobFileSystem = FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, jobConfiguration)) {
-jobFileSystem.create(new Path("/jobs/1/attempt/part")).close();
+    @Test
+    void worksInsideTokenPrefixAndThrowsAccessControlExceptionOutside() throws IOException {
+        LocalCluster cluster = SharedCluster.getCluster();
+        var configFile = cluster.getDirectory().resolve("job.properties");
+        try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
+            Token token = admin.createToken("job", Set.of(Permission.READ, Permission.WRITE), List.of("/jobs/1"));
+            Files.writeString(
+                    configFile,
+                    Files.readString(cluster.getClientConfigFile())
+                            .replaceAll("token=.*", "token=" + token.revealText()));
+        }
+        var jobConfiguration = new Configuration();
+        jobConfiguration.set("fs.leasefs.config", configFile.toString());
+        try (FileSystem jobFileSystem = FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, jobConfiguration)) {
+            jobFileSystem.create(new Path("/jobs/1/attempt/part")).close();
 
-assertThat(jobFileSystem.rename(new Path("/jobs/1/attempt"), new Path("/jobs/1/output"))).isTrue();
-assertThat(jobFileSystem.listStatus(new Path("/jobs/1/output"))).hasSize(1);
-assertThatThrownBy(() -> jobFileSystem.listStatus(new Path("/jobs"))).isInstanceOf(AccessControlException.class);
-assertThatThrownBy(() -> jobFileSystem.rename(new Path("/jobs/1/output"), new Path("/jobs/2"))).isInstanceOf(AccessControlException.class);
-assertThatThrownBy(() -> jobFileSystem.delete(new Path("/jobs"), true)).isInstanceOf(AccessControlException.class);
-}
-}
+            assertThat(jobFileSystem.rename(new Path("/jobs/1/attempt"), new Path("/jobs/1/output")))
+                    .isTrue();
+            assertThat(jobFileSystem.listStatus(new Path("/jobs/1/output"))).hasSize(1);
+            assertThatThrownBy(() -> jobFileSystem.listStatus(new Path("/jobs")))
+                    .isInstanceOf(AccessControlException.class);
+            assertThatThrownBy(() -> jobFileSystem.rename(new Path("/jobs/1/output"), new Path("/jobs/2")))
+                    .isInstanceOf(AccessControlException.class);
+            assertThatThrownBy(() -> jobFileSystem.delete(new Path("/jobs"), true))
+                    .isInstanceOf(AccessControlException.class);
+        }
+    }
 }

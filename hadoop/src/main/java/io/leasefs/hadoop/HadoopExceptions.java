@@ -6,8 +6,8 @@ import java.io.IOException;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.security.AccessControlException;
 
 /** Translates the client's error codes to the exception types, and the message prefixes, that HDFS uses. */
 final class HadoopExceptions {
@@ -30,7 +30,7 @@ final class HadoopExceptions {
             case ALREADY_EXISTS, IS_DIRECTORY -> new FileAlreadyExistsException(error.getMessage());
             case NOT_DIRECTORY -> new ParentNotDirectoryException(error.getMessage());
             case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessControlException(error.getMessage());
-default -> error;
+            default -> error;
         };
     }
 

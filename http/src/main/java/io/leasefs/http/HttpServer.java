@@ -18,6 +18,7 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.Callback;
@@ -138,6 +139,8 @@ public final class HttpServer implements AutoCloseable {
         if (tlsContext == null) {
             return new ServerConnector(server, http);
         }
+        // A client may verify the certificate's role name while its Host header names the machine.
+        configuration.addCustomizer(new SecureRequestCustomizer(false));
         var tls = new SslContextFactory.Server();
         tls.setSslContext(tlsContext);
         return new ServerConnector(server, tls, http);

@@ -7,10 +7,10 @@ import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
 import io.leasefs.metadata.raft.RaftEditLog;
 import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
-import io.leasefs.protocol.transport.TransportSecurity;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
@@ -40,9 +40,10 @@ public final class MetadataNode implements AutoCloseable {
     }
 
     /** Fills an empty or missing data directory from {@code backupFile}, as the only member of a new group. */
-    public static void restoreBackup(MetadataNodeConfig config, Path backupFile) throws IOException {
+    public static void restoreBackup(MetadataNodeConfig config, NodeCredentials credentials, Path backupFile)
+            throws IOException {
         BackupFile.verifyBackup(backupFile, config.clusterId());
-        try (var network = new SocketNetwork(config.clusterId(), TransportSecurity.LOOPBACK_CLIENT)) {
+        try (var network = new SocketNetwork(config.clusterId(), credentials.getTransportSecurity())) {
             GroupRestore.restoreGroup(
                     config,
                     network::createControlChannel,

@@ -2,6 +2,7 @@ package io.leasefs.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.leasefs.protocol.Packets;
 import java.time.Duration;
 
 /**
@@ -19,7 +20,7 @@ public record MetadataSettings(
         Duration partitionHoldTimeout,
         TrashSettings trash) {
     public static final long MIN_CHUNK_SIZE_BYTES = 64 << 10;
-    public static final long MAX_CHUNK_SIZE_BYTES = 1 << 30;
+    public static final long MAX_CHUNK_SIZE_BYTES = Packets.MAX_CHUNK_BYTES;
 
     public static final MetadataSettings DEFAULT =
             new MetadataSettings(64 << 20, Duration.ofSeconds(30), Duration.ofMinutes(5), Duration.ofMinutes(30));

@@ -29,6 +29,9 @@ public final class Packets {
     /** The exclusive upper limit of a file offset, which keeps offset arithmetic from overflowing. */
     public static final long MAX_FILE_BYTES = 1L << 60;
 
+    /** The most payload bytes in one chunk. */
+    public static final long MAX_CHUNK_BYTES = 1 << 30;
+
     private static final int FLAGS_INDEX = 4;
     private static final int LENGTH_INDEX = 5;
     private static final int FILE_ID_INDEX = 8;

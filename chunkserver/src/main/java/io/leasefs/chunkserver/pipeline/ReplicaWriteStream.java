@@ -200,8 +200,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                 || memberIndex < 0
                 || memberIndex >= create.getMembersCount()
                 || create.getPipelineId() == 0
-                || create.getCapacityBytes() <= 0) {
-            throw createViolation("has invalid members, member_index, pipeline_id or capacity_bytes");
+                || create.getChunkIndex() < 0
+                || create.getCapacityBytes() <= 0
+                || create.getCapacityBytes() > Packets.MAX_CHUNK_BYTES) {
+            throw createViolation("has invalid members, member_index, pipeline_id, chunk_index or capacity_bytes");
         }
         ServerEndpoint expected = create.getMembers(memberIndex);
         if (expected.getStorageId() != service.localEndpoint.getStorageId()

@@ -4,6 +4,7 @@ import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -19,9 +20,14 @@ final class RestoreCommand extends Subcommand {
 
     @Override
     protected void runCommand() throws IOException {
-        MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(findConfigFile()
-                .orElseThrow(() -> createUsageError("--config must name a metadata server's configuration file")));
-        MetadataNode.restoreBackup(config, file);
+        Path configFile = findConfigFile()
+                .orElseThrow(() -> createUsageError("--config must name a metadata server's configuration file"));
+        MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
+        MetadataNode.restoreBackup(
+                config,
+                NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER)
+                        .credentials(),
+                file);
         stdout.printLine("Restored. Start metadata server %s.", config.address());
         if (config.memberAddresses().size() > 1) {
             stdout.printLine(

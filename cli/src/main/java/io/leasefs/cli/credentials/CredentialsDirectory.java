@@ -68,8 +68,8 @@ public record CredentialsDirectory(Path path) {
         try {
             for (NodeRole role : NodeRole.values()) {
                 Path directory = getNodeDirectory(role);
-// With a gateway's host name, a chunk server could pose as that gateway and collect tokens.
-List<String> roleHosts = role == NodeRole.CHUNK_SERVER ? List.of() : hosts;
+                // With a gateway's host name, a chunk server could pose as that gateway and collect tokens.
+                List<String> roleHosts = role == NodeRole.CHUNK_SERVER ? List.of() : hosts;
                 PrivateFiles.writeText(
                         directory.resolve(IDENTITY_FILE_NAME), authority.issueIdentity(role, roleHosts, validity));
                 PrivateFiles.writeText(directory.resolve(AUTHORITY_FILE_NAME), authority.encodeCertificate());

@@ -3,7 +3,9 @@ package io.leasefs.metadata.repair;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.repair.CopyRequest.Source;
@@ -51,6 +53,7 @@ final class ChunkReconciler {
     private final Runnable onCopyEnd;
     private final Object2IntOpenHashMap<ChunkId> unknownCountsByChunk = new Object2IntOpenHashMap<>();
     private final Set<ChunkId> deletableUnknownChunkIds = new HashSet<>();
+    private final SetMultimap<ChunkId, ReportStream> fencedUnknownReplicas = HashMultimap.create();
     private long unknownReplicaCount;
 
     ChunkReconciler(
@@ -170,12 +173,7 @@ final class ChunkReconciler {
             if (replica.getState() == ReplicaState.UNSEALED
                     && replica.getVersion() != DELETED_FILE_VERSION
                     && replica.stream().isResponsive()) {
-                FenceReplica.Builder fence = FenceReplica.newBuilder()
-                        .setFileId(chunkId.fileId())
-                        .setChunkIndex(chunkId.chunkIndex())
-                        .setPipelineId(replica.report().getPipelineId())
-                        .setVersion(DELETED_FILE_VERSION);
-                scope.commands().addCommand(replica.stream(), command -> command.addFences(fence));
+                sendFence(chunkId, replica, DELETED_FILE_VERSION);
             }
         }
         if (isViewComplete.getAsBoolean()) {
@@ -184,11 +182,29 @@ final class ChunkReconciler {
         }
     }
 
+    /** Returns false if the replica's stream is closed or congested. */
+    private boolean sendFence(ChunkId chunkId, TrackedReplica replica, long version) {
+        FenceReplica.Builder fence = FenceReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setPipelineId(replica.report().getPipelineId())
+                .setVersion(version);
+        return scope.commands().addCommand(replica.stream(), command -> command.addFences(fence));
+    }
+
     /** Deletes the empty replicas of a creation attempt that can no longer be logged. */
     private void removeUnloggedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         for (TrackedReplica replica : replicas) {
             if (file.hasEpochEnded(replica.getVersion())) {
                 removeEmptyReplica(chunkId, replica);
+                // Data is kept, but a writer that ignores the protocol must not outlast its lease. The version stays as
+                // it is.
+                if (replica.hasData()
+                        && replica.getState() == ReplicaState.UNSEALED
+                        && !fencedUnknownReplicas.containsEntry(chunkId, replica.stream())
+                        && sendFence(chunkId, replica, replica.getVersion())) {
+                    fencedUnknownReplicas.put(chunkId, replica.stream());
+                }
             }
         }
     }
@@ -328,5 +344,8 @@ final class ChunkReconciler {
         int previousCount =
                 count == 0 ? unknownCountsByChunk.removeInt(chunkId) : unknownCountsByChunk.put(chunkId, count);
         unknownReplicaCount += count - previousCount;
+        if (count == 0 && previousCount > 0) {
+            fencedUnknownReplicas.removeAll(chunkId);
+        }
     }
 }

@@ -35,8 +35,8 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     /** Above every request that carries a grant. */
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
 
-/** Bounds the refusals that wait in the send queue of a peer that does not read. */
-private static final int MAX_UNAUTHENTICATED_FRAME_COUNT = 256;
+    /** Bounds the refusals that wait in the send queue of a peer that does not read. */
+    private static final int MAX_UNAUTHENTICATED_FRAME_COUNT = 256;
 
     private final Channel channel;
     private final ReceiveBuffer receiveBuffer;
@@ -54,7 +54,7 @@ private static final int MAX_UNAUTHENTICATED_FRAME_COUNT = 256;
     /** Null on the connecting side, and once the peer is authenticated. */
     private @Nullable Runnable authenticationHandler;
 
-private int unauthenticatedFrameCount;
+    private int unauthenticatedFrameCount;
 
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
@@ -232,10 +232,11 @@ private int unauthenticatedFrameCount;
             return false;
         }
         releaseFrame();
-if (authenticationHandler != null && ++unauthenticatedFrameCount > MAX_UNAUTHENTICATED_FRAME_COUNT) {
-throw LeaseFsException.create(ErrorCode.UNAVAILABLE, "received %d frames without a valid grant", unauthenticatedFrameCount);
-}
-R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
+        if (authenticationHandler != null && ++unauthenticatedFrameCount > MAX_UNAUTHENTICATED_FRAME_COUNT) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE, "received %d frames without a valid grant", unauthenticatedFrameCount);
+        }
+        R message = parser.parseFrom(input.internalNioBuffer(input.readerIndex() + PREFIX_BYTES, (int) messageLength));
         input.skipBytes(PREFIX_BYTES + (int) messageLength);
         ByteBuf payload = receiveBuffer.readPayload((int) payloadLength);
         deliverMessage(message, payload);

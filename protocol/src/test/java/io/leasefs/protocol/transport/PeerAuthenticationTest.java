@@ -177,19 +177,23 @@ final class PeerAuthenticationTest {
     }
 
     @Test
-void refusesManyDataFramesBeforeAuthentication() throws Exception {
-try (var fixture = new LoopbackFixture(Plane.DATA)) {
-fixture.authenticatesPeers = false;
-Endpoint client = fixture.connectClient();
-for (int index = 0; index < 300; index++) {
-client.sendMessage(SMALL_MESSAGE);
-}
+    void refusesManyDataFramesBeforeAuthentication() throws Exception {
+        try (var fixture = new LoopbackFixture(Plane.DATA)) {
+            fixture.authenticatesPeers = false;
+            Endpoint client = fixture.connectClient();
+            for (int index = 0; index < 300; index++) {
+                client.sendMessage(SMALL_MESSAGE);
+            }
 
-assertThat(takeElement(takeElement(fixture.acceptedEndpoints).closeCauses).getMessage()).contains("without a valid grant");
-}
-}
+            assertThat(takeElement(takeElement(fixture.acceptedEndpoints).closeCauses)
+                            .getMessage())
+                    .contains("without a valid grant");
+        }
+    }
 
-@ParameterizedTest @ValueSource(booleans = {false, true}) void readsLargeControlMessageOnlyAfterAuthentication(boolean hasTls) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsLargeControlMessageOnlyAfterAuthentication(boolean hasTls) throws Exception {
         try (var fixture = new LoopbackFixture(Plane.CONTROL, hasTls)) {
             fixture.authenticatesPeers = false;
             fixture.connectClient().sendMessage(LARGE_MESSAGE);

@@ -35,8 +35,8 @@ final class LocalCommand extends HistoryCommand {
     @Mixin
     LoadOptions loadOptions = new LoadOptions();
 
-@Option(names = "--tls", description = "Encrypt all traffic.")
-boolean hasTls;
+    @Option(names = "--tls", description = "Encrypt all traffic.")
+    boolean hasTls;
 
     @Option(names = "--metadata-servers", paramLabel = "N", description = "3 or 5. Default: 3.")
     int metadataServerCount = 3;
@@ -63,7 +63,8 @@ boolean hasTls;
             throw createUsageError(String.valueOf(e.getMessage()));
         }
         Path parentDirectory = historyFile.toAbsolutePath().resolveSibling(".").normalize();
-        ClusterSettings settings = SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
+        ClusterSettings settings =
+                SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
         try (ProxiedCluster cluster = new ProxiedCluster(parentDirectory, settings, loadOptions.clientCount)) {
             try {
                 testCluster(cluster);

@@ -91,9 +91,12 @@ class CredentialsCommandTest {
         assertThat(Certificates.listNames(
                         Certificates.readCertificates(identityFile).getFirst()))
                 .containsExactly("gateway.leasefs.invalid", "video.example", "127.0.0.1");
-Path chunkServerFile = credentials.getNodeDirectory(NodeRole.CHUNK_SERVER).resolve("node.pem");
-assertThat(Certificates.listNames(Certificates.readCertificates(chunkServerFile).getFirst())).containsExactly("chunk-server.leasefs.invalid");
-}
+        Path chunkServerFile =
+                credentials.getNodeDirectory(NodeRole.CHUNK_SERVER).resolve("node.pem");
+        assertThat(Certificates.listNames(
+                        Certificates.readCertificates(chunkServerFile).getFirst()))
+                .containsExactly("chunk-server.leasefs.invalid");
+    }
 
     @ParameterizedTest
     @ValueSource(

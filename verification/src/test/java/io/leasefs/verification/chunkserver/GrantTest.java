@@ -82,6 +82,13 @@ final class GrantTest {
         assertThat(fixture.openWriter(create.toBuilder(), grant).isCreated).isTrue();
     }
 
+    /** Metadata servers would refuse every report that lists such a replica. */
+    @Test
+    void refusesNegativeChunkIndexDespiteValidGrant() {
+        assertThat(fixture.openWriter(fixture.describeCreate(-1)).isCreated).isFalse();
+        assertThat(fixture.members).allMatch(member -> member.countReplicaFiles() == 0);
+    }
+
     @Test
     void queryNeedsGrantForThatFile() {
         fixture.writeChunk(0, 100);

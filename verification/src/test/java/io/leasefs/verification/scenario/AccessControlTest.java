@@ -1,16 +1,5 @@
 package io.leasefs.verification.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.leasefs.protocol.pipeline.WriteStream;
-import io.leasefs.protocol.wire.Pipeline;
-import io.netty.buffer.ByteBuf;
-import io.leasefs.verification.simulation.SimulatedProcess;
-import io.leasefs.protocol.Packets;
-import io.leasefs.protocol.wire.CreateReplica;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.leasefs.protocol.wire.Progress;
-import io.leasefs.protocol.pipeline.PipelinePool;
-
 import static io.leasefs.protocol.security.Permission.ADMIN;
 import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.WRITE;
@@ -24,24 +13,32 @@ import com.google.protobuf.TextFormat;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.read.AsyncReader;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.error.UnauthenticatedException;
+import io.leasefs.protocol.pipeline.PipelinePool;
+import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Pipeline;
+import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.verification.simulation.SimulatedClient;
 import io.leasefs.verification.simulation.SimulatedCredentials;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
+import io.leasefs.verification.simulation.SimulatedProcess;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -51,6 +48,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a token permits, and how its revocation reaches writers, readers and later leaders. */
 final class AccessControlTest extends ScenarioFixture {
@@ -230,44 +229,62 @@ final class AccessControlTest extends ScenarioFixture {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void revocationEndsWriteStreamOfChunkThatWasNeverLogged(boolean isDataReported) throws IOException {
-Token token = createToken("camera", "/cameras/1", WRITE);
-SimulatedClient camera = createClient(token);
-Recording recording = trackRecording(camera, camera.createFile(OWN_PATH).getAsyncWriter());
-long fileId = recording.getFileId();
-long epoch = recording.getFile().epoch();
-Pipeline pipeline = sendRequest(token, "allocate { lease { file_id: %d epoch: %d } }".formatted(fileId, epoch)).getPipeline();
-SimulatedProcess process = network.addHost("writer").startProcess();
-List<Failure> failures = new ArrayList<>();
-WriteStream stream = new PipelinePool(process.createLoop(), process).openWriteStream(
-CreateReplica.newBuilder().setFileId(fileId).setChunkIndex(100).setVersion(epoch).setPipelineId(1).setCapacityBytes(CHUNK_BYTES).addAllMembers(pipeline.getMembersList()).setGrant(pipeline.getGrant()).build(),
-new WriteStream.Listener() {
-@Override public void onCreated() {}
+    @ValueSource(booleans = {false, true})
+    void revocationEndsWriteStreamOfChunkThatWasNeverLogged(boolean isDataReported) throws IOException {
+        Token token = createToken("camera", "/cameras/1", WRITE);
+        SimulatedClient camera = createClient(token);
+        Recording recording = trackRecording(camera, camera.createFile(OWN_PATH).getAsyncWriter());
+        long fileId = recording.getFileId();
+        long epoch = recording.getFile().epoch();
+        Pipeline pipeline = sendRequest(token, "allocate { lease { file_id: %d epoch: %d } }".formatted(fileId, epoch))
+                .getPipeline();
+        SimulatedProcess process = network.addHost("writer").startProcess();
+        List<Failure> failures = new ArrayList<>();
+        WriteStream stream = new PipelinePool(process.createLoop(), process)
+                .openWriteStream(
+                        CreateReplica.newBuilder()
+                                .setFileId(fileId)
+                                .setChunkIndex(100)
+                                .setVersion(epoch)
+                                .setPipelineId(1)
+                                .setCapacityBytes(CHUNK_BYTES)
+                                .addAllMembers(pipeline.getMembersList())
+                                .setGrant(pipeline.getGrant())
+                                .build(),
+                        new WriteStream.Listener() {
+                            @Override
+                            public void onCreated() {}
 
-@Override public void onAcknowledged(Progress progress) {}
+                            @Override
+                            public void onAcknowledged(Progress progress) {}
 
-@Override public void onFailure(Failure failure) {
-failures.add(failure);
-}
-});
-runForSeconds(1);
-ByteBuf packet = process.getAllocator().buffer().writeZero(Packets.HEADER_BYTES + 10);
-Packets.setHeader(packet, 0, fileId, 0, 10, true);
-stream.appendPackets(packet);
-runForSeconds(1);
-if (isDataReported) {
-cluster.getChunkServers().forEach(server -> network.resetConnections(server.getHost(), cluster.waitForLeader().getHost()));
-runForSeconds(5);
-}
-assertThat(failures).isEmpty();
+                            @Override
+                            public void onFailure(Failure failure) {
+                                failures.add(failure);
+                            }
+                        });
+        runForSeconds(1);
+        ByteBuf packet = process.getAllocator().buffer().writeZero(Packets.HEADER_BYTES + 10);
+        Packets.setHeader(packet, 0, fileId, 0, 10, true);
+        stream.appendPackets(packet);
+        runForSeconds(1);
+        if (isDataReported) {
+            cluster.getChunkServers()
+                    .forEach(server -> network.resetConnections(
+                            server.getHost(), cluster.waitForLeader().getHost()));
+            runForSeconds(5);
+        }
+        assertThat(failures).isEmpty();
 
-cluster.waitForResult(client.getAsyncClient().revokeToken("camera"));
+        cluster.waitForResult(client.getAsyncClient().revokeToken("camera"));
 
-waitUntil(() -> !failures.isEmpty(), 60);
-}
+        waitUntil(() -> !failures.isEmpty(), 60);
+        // Unlogged data is kept until its file is deleted.
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(OWN_PATH, false));
+    }
 
-@Test void viewNeverUsesTokenOfItsParentAndEndsOnlyIdleSessions() throws IOException {
+    @Test
+    void viewNeverUsesTokenOfItsParentAndEndsOnlyIdleSessions() throws IOException {
         AsyncClient root = client.getAsyncClient();
         assertFailure(root.withToken(Token.fromText("")).getStatus("/"), UnauthenticatedException.class);
         assertFailure(root.withToken(Token.fromText("x")).createDirectory("/x", false), UnauthenticatedException.class);
