@@ -285,6 +285,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         boolean needsChunk = !creator.isBusy()
                 && chunks.getChunkCount() + attemptCount < Protocols.MAX_OPEN_CHUNKS
                 && reserveCount + attemptCount < computeRequiredReserveCount();
+        group.getCreationLimiter().setBlocked(this, !window.isEmpty() && activeCount == 0);
         boolean isUrgent = isActiveChunkLate || (!window.isEmpty() && activeCount + attemptCount == 0);
         if (needsChunk && (isUrgent || group.getCreationLimiter().tryAdmit(this))) {
             creator.createChunk(chunks.getUsableChunks());
@@ -442,6 +443,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     private void stopCreating() {
         creator.stop();
+        group.getCreationLimiter().setBlocked(this, false);
         group.getCreationLimiter().release(this);
     }
 
