@@ -10,6 +10,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -19,7 +20,8 @@ import java.util.function.Consumer;
 
 /**
  * Serves a leader's client requests. An edit is answered after it is applied. Everything else that depends on the
- * state is answered after a read barrier, renewals and allocations too, so a deposed leader confirms nothing.
+ * state is answered after a read barrier, renewals too, so a deposed leader confirms nothing. The exception is an
+ * allocation, which promises nothing: only the edit that adds its chunk does.
  */
 final class RequestHandler {
     private static final MetadataResponse UNCONFIRMED = Responses.wrapFailure(LeaseFsException.createFailure(
@@ -92,11 +94,7 @@ final class RequestHandler {
                 answerRead(
                         callback,
                         response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
-            case ALLOCATE ->
-                answerRead(callback, response -> {
-                    state.getFileEditor().getLeasedFile(request.getAllocate().getLease());
-                    return response.setPipeline(storage.allocatePipeline(request.getAllocate()));
-                });
+            case ALLOCATE -> allocatePipeline(request.getAllocate(), callback);
             case REPORT_BAD_REPLICA -> {
                 storage.reportBadReplica(request.getReportBadReplica());
                 callback.accept(Responses.SUCCESS);
@@ -109,6 +107,20 @@ final class RequestHandler {
             case GET_STATUS, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
+        }
+    }
+
+    private void allocatePipeline(AllocatePipeline request, Consumer<MetadataResponse> callback) {
+        Read allocation = response -> {
+            state.getFileEditor().getLeasedFile(request.getLease());
+            return response.setPipeline(storage.allocatePipeline(request));
+        };
+        try {
+            callback.accept(
+                    allocation.fillResponse(MetadataResponse.newBuilder()).build());
+        } catch (LeaseFsException _) {
+            // A refusal can end the stream, so it must not rest on a stale state.
+            answerRead(callback, allocation);
         }
     }
 
