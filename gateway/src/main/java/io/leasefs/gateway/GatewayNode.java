@@ -4,9 +4,12 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.HttpServer;
 import java.io.IOException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** A running HTTP gateway. It stores nothing, so a cluster may have any number of them. */
 public final class GatewayNode implements AutoCloseable {
+    private static final long WARM_UP_TIMEOUT_SECONDS = 3;
+
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("gateway-timer").factory());
     private final LeaseFsClient client;
@@ -26,6 +29,14 @@ public final class GatewayNode implements AutoCloseable {
 
     public static GatewayNode start(GatewayConfig config) throws IOException {
         LeaseFsClient client = LeaseFsClient.connect(config.client());
+        // Initializes gRPC before the first request: ffmpeg may send a short clip and exit without waiting for its
+        // file.
+        // The outcome is ignored, because a gateway may start before the cluster.
+        client.getAsyncClient()
+                .getServerStatus(config.client().metadataAddresses().getFirst())
+                .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .handle((_, _) -> true)
+                .join();
         try {
             return new GatewayNode(config, client);
         } catch (IOException error) {

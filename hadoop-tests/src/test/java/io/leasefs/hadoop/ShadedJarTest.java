@@ -83,7 +83,7 @@ final class ShadedJarTest {
     /** Returns the standard output of a JVM that must exit with status 0. */
     private String runJava(String mainClass, String... arguments) throws Exception {
         List<String> command = new ArrayList<>(List.of(
-                findJavaHome().resolve("bin/java").toString(),
+                System.getenv().getOrDefault("JAVA17_HOME", System.getProperty("java.home")) + "/bin/java",
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 getClasspath(),
@@ -124,16 +124,5 @@ final class ShadedJarTest {
                 .filter(entry -> new File(entry).getName().startsWith(namePrefix) && entry.endsWith(".jar"))
                 .findFirst()
                 .orElseThrow(() -> new AssertionError(namePrefix + "*.jar is not on the classpath"));
-    }
-
-    private static Path findJavaHome() throws IOException {
-        File[] candidates = new File("/usr/lib/jvm").listFiles();
-        for (File candidate : candidates != null ? candidates : new File[0]) {
-            Path releaseFile = candidate.toPath().resolve("release");
-            if (Files.exists(releaseFile) && Files.readString(releaseFile).contains("JAVA_VERSION=\"17")) {
-                return candidate.toPath();
-            }
-        }
-        return Path.of(System.getProperty("java.home"));
     }
 }

@@ -12,6 +12,11 @@ import picocli.CommandLine.Command;
 @Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
 public final class ChunkServerCommand extends StorageNodeCommand {
     @Override
+    void formatStorage(Path configFile) throws IOException {
+        ChunkServerNode.formatStorage(NodeConfigFiles.loadChunkServerConfig(configFile));
+    }
+
+    @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
         ChunkServerSettings settings = NodeConfigFiles.loadChunkServerSettings(configFile);

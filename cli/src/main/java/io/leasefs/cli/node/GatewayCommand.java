@@ -1,5 +1,6 @@
 package io.leasefs.cli.node;
 
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.GatewayConfig;
 import io.leasefs.gateway.GatewayNode;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import picocli.CommandLine.Command;
 public final class GatewayCommand extends NodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
+        ClassPreloader.startPreloading(LeaseFsClient.class);
         return GatewayNode.start(GatewayConfig.load(configFile));
     }
 }

@@ -11,6 +11,11 @@ import picocli.CommandLine.Command;
 @Command(name = "metadata-server", description = "Run the metadata server that --config describes, in the foreground.")
 public final class MetadataServerCommand extends StorageNodeCommand {
     @Override
+    void formatStorage(Path configFile) throws IOException {
+        MetadataNode.formatStorage(NodeConfigFiles.loadMetadataServerConfig(configFile));
+    }
+
+    @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
         ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER);

@@ -19,14 +19,18 @@ public abstract class NodeCommand extends Subcommand {
     abstract AutoCloseable startNode(Path configFile) throws IOException;
 
     @Override
-    protected final void runCommand() throws IOException, InterruptedException {
-        Path configFile = findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
+    protected void runCommand() throws IOException, InterruptedException {
+        Path configFile = getConfigFile();
         exitWithOwnerProcess();
         AutoCloseable node = startNode(configFile);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
         LOG.info(
                 "Started with {} as pid {}", configFile, ProcessHandle.current().pid());
         Thread.currentThread().join();
+    }
+
+    final Path getConfigFile() {
+        return findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
     }
 
     private static void exitWithOwnerProcess() {

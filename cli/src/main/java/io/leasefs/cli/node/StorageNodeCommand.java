@@ -1,5 +1,7 @@
 package io.leasefs.cli.node;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** Runs a node that has data directories. */
@@ -8,4 +10,18 @@ abstract class StorageNodeCommand extends NodeCommand {
             names = "--format",
             description = "Format each empty or missing data directory before starting. Formatted ones are kept.")
     boolean shouldFormat;
+
+    @Option(names = "--format-only", description = "Format as --format does, and exit.")
+    boolean shouldOnlyFormat;
+
+    abstract void formatStorage(Path configFile) throws IOException;
+
+    @Override
+    protected final void runCommand() throws IOException, InterruptedException {
+        if (shouldOnlyFormat) {
+            formatStorage(getConfigFile());
+        } else {
+            super.runCommand();
+        }
+    }
 }
