@@ -1,0 +1,409 @@
+package io.leasefs.verification.gateway;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.verification.recording.SyntheticContainers.createFragment;
+import static io.leasefs.verification.recording.SyntheticContainers.createMp4Header;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.net.UrlEscapers;
+import com.google.common.primitives.Bytes;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.verification.acceptance.SeededContent;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.SocketException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class GatewayHttpTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+    private static final byte[] FILE_BYTES = CONTENT.generateBytes(0, 5_000_000);
+
+    @AutoClose
+    private static GatewayFixture gateway;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        gateway = new GatewayFixture();
+        assertThat(gateway.putFile("/stored/file.ts", FILE_BYTES).statusCode()).isEqualTo(201);
+    }
+
+    @AfterAll
+    static void checkLog() throws IOException {
+        assertThat(Files.readString(gateway.node.getLogFile())).doesNotContain(gateway.token, "\tat ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PUT,true,0", "PUT,false,0", "POST,true,5000000", "POST,false,1"})
+    void storesAndReturnsBody(String method, boolean isChunked, int length) throws Exception {
+        String path = "/round-trip/" + method + isChunked;
+        byte[] body = Arrays.copyOf(FILE_BYTES, length);
+        var response = gateway.sendRequest(gateway.createRequest(path)
+                .method(
+                        method,
+                        isChunked
+                                ? BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))
+                                : BodyPublishers.ofByteArray(body)));
+
+        assertThat(response.statusCode()).isEqualTo(201);
+        assertThat(parseJson(response).get("length").asInt()).isEqualTo(length);
+        assertThat(gateway.cluster.client().getStatus(path).isOpen()).isFalse();
+        assertThat(gateway.getPath(path).body()).isEqualTo(body);
+        assertThat(getHeader(gateway.sendRequest(gateway.createRequest(path).HEAD()), "Content-Length"))
+                .isEqualTo(Integer.toString(length));
+        assertThat(gateway.sendRequest(gateway.createRequest(path).DELETE()).statusCode())
+                .isEqualTo(204);
+        assertThat(gateway.getPath(path).statusCode()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0-0,0,0",
+        "0-,0,4999999",
+        "4194000-4195000,4194000,4195000",
+        "-10,4999990,4999999",
+        "-9000000,0,4999999",
+        "4999999-9000000,4999999,4999999"
+    })
+    void servesRange(String range, int firstOffset, int lastOffset) throws Exception {
+        var response =
+                gateway.sendRequest(gateway.createRequest("/stored/file.ts").header("Range", "bytes=" + range));
+
+        assertThat(response.statusCode()).isEqualTo(206);
+        assertThat(getHeader(response, "Content-Range")).isEqualTo("bytes %d-%d/5000000", firstOffset, lastOffset);
+        assertThat(getHeader(response, "Content-Type")).isEqualTo("video/mp2t");
+        assertThat(response.body()).isEqualTo(Arrays.copyOfRange(FILE_BYTES, firstOffset, lastOffset + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"5000000-", "9-1", "-0", "x", "", "99999999999999999999-"})
+    void refusesUnsatisfiableRange(String range) throws Exception {
+        var response =
+                gateway.sendRequest(gateway.createRequest("/stored/file.ts").header("Range", "bytes=" + range));
+
+        assertThat(response.statusCode()).isEqualTo(416);
+        assertThat(getHeader(response, "Content-Range")).isEqualTo("bytes */5000000");
+    }
+
+    @Test
+    void resumesDownloadOnlyOfSameFile() throws Exception {
+        gateway.putFile("/replaced", "first".getBytes(UTF_8));
+        var request = gateway.createRequest("/replaced")
+                .header("Range", "bytes=2-")
+                .header("If-Range", getHeader(gateway.getPath("/replaced"), "ETag"));
+        assertThat(gateway.sendRequest(request).body()).asString(UTF_8).isEqualTo("rst");
+
+        gateway.cluster.client().deletePath("/replaced", false);
+        gateway.putFile("/replaced", "other".getBytes(UTF_8));
+        assertThat(gateway.sendRequest(request).body()).asString(UTF_8).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET,/missing,,404",
+        "GET,/stored/file.ts/child,,404",
+        "GET,-other,,404",
+        "DELETE,/missing,,404",
+        "DELETE,/stored,,409",
+        "PUT,/stored/file.ts,,409",
+        "PUT,/stored,,409",
+        "PUT,/stored/file.ts/child,,409",
+        "PATCH,/stored/file.ts,,405",
+        "PUT,/new/,,400",
+        "PUT,/new?append,,400",
+        "PUT,/new,Content-Range: bytes 5-9/10,400",
+        "POST,/new,Origin: null,403",
+        "GET,/a/../stored,,400",
+        "GET,/a/%2e%2e/stored,,400",
+        "GET,/a%0d%0aX,,400",
+        "GET,/a%00,,400",
+        "GET,/%ff,,400",
+        "GET,/%z,,400",
+        "GET,/stored/file.ts?follow=maybe,,400",
+        "GET,/stored/file.ts?offset=1,,400",
+        "GET,/stored/file.ts?%ff,,400",
+        "GET,/stored/file.ts?follow&offset=-1,,400",
+        "GET,/stored/file.ts?follow&offset=5000001,,416",
+        "HEAD,/stored,,200"
+    })
+    void respondsWithStatus(String method, String path, String header, int expectedStatus) throws Exception {
+        try (RawConnection connection = gateway.startRequest(method, path, header == null ? "" : header + "\r\n")) {
+            assertThat(connection.readStatus()).isEqualTo(expectedStatus);
+        }
+        assertThat(gateway.cluster.client().getStatus("/stored/file.ts").length())
+                .isEqualTo(FILE_BYTES.length);
+    }
+
+    @Test
+    void refusesOversizedHeader() throws Exception {
+        try (RawConnection connection = gateway.startRequest("GET", "/", "X: " + "x".repeat(20_000) + "\r\n")) {
+            assertThat(connection.readStatus()).isEqualTo(431);
+        }
+    }
+
+    @Test
+    void requiresBearerOrBasicCredentials() throws Exception {
+        var request =
+                HttpRequest.newBuilder(gateway.createRequest("/stored").build().uri());
+        assertThat(getHeader(gateway.sendRequest(request), "WWW-Authenticate")).startsWith("Basic ");
+        for (String value : List.of("", "Bearer", "Bearer wrong", "Basic !", "Digest " + gateway.token)) {
+            assertThat(gateway.sendRequest(request.setHeader("Authorization", value))
+                            .statusCode())
+                    .isEqualTo(401);
+        }
+        request.setHeader(
+                "Authorization",
+                "basic " + Base64.getEncoder().encodeToString(("any:" + gateway.token).getBytes(UTF_8)));
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void preservesUnusualNames() throws Exception {
+        List<String> names =
+                List.of("a b+c", "100%", "%41", "a;b=c", "?#", "back\\slash", "\"<script>.html", "Tür-門-🎥", "...");
+        for (String name : names) {
+            String path = "/names/" + UrlEscapers.urlPathSegmentEscaper().escape(name);
+            assertThat(gateway.putFile(path, name.getBytes(UTF_8)).statusCode()).isEqualTo(201);
+            assertThat(gateway.readFile("/names/" + name)).asString(UTF_8).isEqualTo(name);
+            assertThat(getHeader(gateway.getPath(path), "Content-Type")).isEqualTo("application/octet-stream");
+        }
+        assertThat(parseJson(gateway.getPath("/names/")).findValuesAsText("name"))
+                .hasSameElementsAs(names);
+        try (RawConnection unescaped = gateway.startRequest("GET", "/names/Tür-門-🎥", "")) {
+            assertThat(unescaped.readStatus()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void listsDirectoryOfSeveralPages() throws Exception {
+        List<String> names =
+                IntStream.range(0, 2500).mapToObj("%04d"::formatted).toList();
+        names.stream()
+                .map(name -> gateway.cluster.client().getAsyncClient().createDirectory("/large/" + name, true))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(parseJson(gateway.getPath("/large")).findValuesAsText("name"))
+                .isEqualTo(names);
+        assertThat(parseJson(gateway.getPath("")).findValuesAsText("path")).contains("/", "/large");
+    }
+
+    @Test
+    void followsLiveFileUntilItCloses() throws Exception {
+        try (RawConnection upload = gateway.startUpload("/live")) {
+            upload.writeChunk("one".getBytes(UTF_8));
+            gateway.waitForLength("/live", 3);
+            assertThat(getHeader(
+                            gateway.sendRequest(gateway.createRequest("/live").header("Range", "bytes=0-")),
+                            "Content-Range"))
+                    .isEqualTo("bytes 0-2/3");
+            try (InputStream follower = followFile("/live?follow&offset=1")) {
+                assertThat(follower.readNBytes(2)).asString(UTF_8).isEqualTo("ne");
+                upload.writeChunk("two".getBytes(UTF_8));
+                assertThat(follower.readNBytes(3)).asString(UTF_8).isEqualTo("two");
+                upload.writeChunk(new byte[0]);
+                assertThat(follower.read()).isEqualTo(-1);
+            }
+            assertThat(upload.readStatus()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void deletionFailsUploaderAndFollower() throws Exception {
+        try (RawConnection upload = gateway.startUpload("/deleted")) {
+            gateway.waitForLength("/deleted", 0);
+            try (InputStream follower = followFile("/deleted?follow")) {
+                gateway.cluster.client().deletePath("/deleted", false);
+                assertThatThrownBy(follower::readAllBytes).isInstanceOf(IOException.class);
+            }
+            assertReset(upload, "1\r\nx\r\n");
+        }
+    }
+
+    @Test
+    void resetsRefusedUploadWhoseSenderIgnoresStatus() throws Exception {
+        try (RawConnection upload = gateway.startUpload("/stored/file.ts")) {
+            assertReset(upload, "1\r\nx\r\n");
+        }
+        assertThat(gateway.putFile("/stored/file.ts", new byte[100_000]).statusCode())
+                .isEqualTo(409);
+    }
+
+    /** The larger fragments exceed the memory that the gateway has for a partial one. */
+    @ParameterizedTest
+    @CsvSource({"1000,0", "1000,3", "1000,500", "3000000,100", "3000000,2999999"})
+    void interruptedUploadKeepsCompleteFragments(int sampleBytes, int partialBytes) throws Exception {
+        String path = "/interrupted/" + sampleBytes + "-" + partialBytes;
+        byte[] fragment = createFragment(Arrays.copyOf(FILE_BYTES, sampleBytes));
+        byte[] expectedBytes = Bytes.concat(createMp4Header(), fragment, fragment);
+        try (RawConnection upload = gateway.startUpload(path)) {
+            upload.writeChunk(Bytes.concat(expectedBytes, Arrays.copyOf(fragment, partialBytes)));
+        }
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void completedUploadKeepsPartialFragment() throws Exception {
+        byte[] body = Arrays.copyOf(Bytes.concat(createMp4Header(), createFragment(FILE_BYTES)), 1_000_000);
+        gateway.putFile("/partial.mp4", body);
+        assertThat(gateway.readFile("/partial.mp4")).isEqualTo(body);
+    }
+
+    @Test
+    void interruptedUploadKeepsAllUnstructuredBytes() throws Exception {
+        try (RawConnection upload = gateway.startRequest("PUT", "/short", "Content-Length: 100\r\n")) {
+            upload.writeText("partial");
+        }
+        assertThat(gateway.readWhenClosed("/short")).asString(UTF_8).isEqualTo("partial");
+        try (RawConnection upload = gateway.startUpload("/malformed")) {
+            upload.writeText("2\r\nok\r\nnot a chunk\r\n");
+            assertThat(gateway.readWhenClosed("/malformed")).asString(UTF_8).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void stopsReadingWhileClusterStalls() throws Exception {
+        int blockBytes = 1 << 20;
+        int length = 128 * blockBytes;
+        LocalNode server = gateway.cluster.nodes().getChunkServers().getFirst();
+        try (RawConnection upload = gateway.startUpload("/stalled")) {
+            var sender = new FutureTask<>(() -> {
+                for (int offset = 0; offset <= length; offset += blockBytes) {
+                    upload.writeChunk(CONTENT.generateBytes(offset, offset < length ? blockBytes : 0));
+                }
+                return upload;
+            });
+            server.pause();
+            try {
+                Thread.ofVirtual().start(sender);
+                assertThatThrownBy(() -> sender.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            } finally {
+                server.resume();
+            }
+            assertThat(sender.get().readStatus()).isEqualTo(201);
+        }
+        assertThat(gateway.cluster.verifyFile("/stalled", CONTENT)).isEqualTo(length);
+    }
+
+    @Test
+    void recordsConcurrentUploads() throws Exception {
+        int uploadCount = 500;
+        var uploads = new ArrayList<RawConnection>();
+        for (int index = 0; index < uploadCount; index++) {
+            uploads.add(gateway.startUpload("/concurrent/" + index));
+            uploads.getLast().writeChunk(new SeededContent(index).generateBytes(0, 3000));
+        }
+        for (int index = 0; index < uploadCount; index++) {
+            gateway.waitForLength("/concurrent/" + index, 3000);
+            uploads.get(index).writeChunk(new byte[0]);
+        }
+        for (int index = 0; index < uploadCount; index++) {
+            try (RawConnection upload = uploads.get(index)) {
+                assertThat(upload.readStatus()).isEqualTo(201);
+            }
+            assertThat(gateway.cluster.verifyFile("/concurrent/" + index, new SeededContent(index)))
+                    .isEqualTo(3000);
+        }
+    }
+
+    @Test
+    void timesOutStalledPeersButNotFollowers() throws Exception {
+        try (var _ = gateway.overrideSettings("idle.timeout=2s\n");
+                OutputStream output = gateway.cluster.client().createFile("/quiet");
+                InputStream follower = followFile("/quiet?follow");
+                RawConnection upload = gateway.startUpload("/idle");
+                var slowHeader = new RawConnection(gateway.node.getAddress())) {
+            upload.writeChunk("kept".getBytes(UTF_8));
+            slowHeader.writeText("GET / HTTP/1.1\r\nX: ");
+            assertReset(slowHeader, "x");
+            assertThat(gateway.readWhenClosed("/idle")).asString(UTF_8).isEqualTo("kept");
+            assertThatThrownBy(upload::readToEnd).isInstanceOf(SocketException.class);
+
+            output.write(7);
+            output.flush();
+            assertThat(follower.read()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void refusesRequestsAboveLimitUntilFollowerDisconnects() throws Exception {
+        try (var _ = gateway.overrideSettings("max.requests=1\n");
+                var _ = gateway.cluster.client().createFile("/limited")) {
+            try (RawConnection follower = gateway.startRequest("GET", "/limited?follow", "")) {
+                assertThat(follower.readStatus()).isEqualTo(200);
+                assertThat(gateway.getPath("/").statusCode()).isEqualTo(503);
+            }
+            waitUntil(
+                    "the follower's request has ended",
+                    () -> gateway.getPath("/").statusCode() == 200);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "max.requests=0,max.requests",
+        "flush.interval=0s,flush.interval",
+        "port=80,\"port\" is unknown",
+        "'',cannot listen"
+    })
+    void namesInvalidSetting(String setting, String expectedMessage) throws Exception {
+        Path configFile = gateway.node.getConfigFile();
+        Path copy = Files.writeString(configFile.resolveSibling("copy"), Files.readString(configFile) + setting);
+        gateway.cluster
+                .commands()
+                .runCommand("gateway", "--config", copy.toString())
+                .assertFailure(expectedMessage);
+    }
+
+    private static InputStream followFile(String target) throws Exception {
+        var response = gateway.http.send(gateway.createRequest(target).build(), BodyHandlers.ofInputStream());
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(getHeader(response, "Transfer-Encoding")).isEqualTo("chunked");
+        return response.body();
+    }
+
+    private static void assertReset(RawConnection connection, String repeatedText) {
+        assertThatThrownBy(() -> waitUntil("a write fails", () -> {
+                    connection.writeText(repeatedText);
+                    return false;
+                }))
+                .isInstanceOf(SocketException.class);
+    }
+
+    private static String getHeader(HttpResponse<?> response, String name) {
+        return response.headers().firstValue(name).orElseThrow();
+    }
+
+    private static JsonNode parseJson(HttpResponse<byte[]> response) throws IOException {
+        assertThat(getHeader(response, "Content-Type")).isEqualTo("application/json");
+        return new ObjectMapper().readTree(response.body());
+    }
+}
