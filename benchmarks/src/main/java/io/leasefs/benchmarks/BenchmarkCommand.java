@@ -9,6 +9,7 @@ import io.leasefs.benchmarks.fault.FaultSpecification;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.benchmarks.store.GatewayStore;
 import io.leasefs.benchmarks.store.HadoopStore;
 import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.chunkserver.store.StoreType;
@@ -50,6 +51,13 @@ abstract class BenchmarkCommand extends ReportCommand {
     @Option(names = "--cluster-dir", paramLabel = "DIR", description = "Use this running local cluster.")
     @Nullable
     Path clusterDirectory;
+
+    @Option(
+            names = "--gateway",
+            paramLabel = "URL",
+            description = "Move the data through this gateway of the cluster of --config or --cluster-dir.")
+    @Nullable
+    URI gatewayUrl;
 
     @Option(names = "--hadoop-uri", paramLabel = "URI", description = "Use this Hadoop file system.")
     @Nullable
@@ -127,6 +135,9 @@ abstract class BenchmarkCommand extends ReportCommand {
         checkArgument(
                 builtInFaults.isEmpty() || clusterDirectory != null || (!hasConfig && hadoopUri == null),
                 "--fault needs a temporary cluster or --cluster-dir; use --fault-command instead");
+        checkArgument(
+                gatewayUrl == null || (hadoopUri == null && (hasConfig || clusterDirectory != null)),
+                "--gateway needs --config or --cluster-dir, and excludes --hadoop-uri");
         Stream<Duration> startTimes = Stream.concat(
                 builtInFaults.stream()
                         .map(text -> FaultSpecification.parseSpecification(text).startTime()),
@@ -161,8 +172,8 @@ abstract class BenchmarkCommand extends ReportCommand {
         if (hadoopUri != null) {
             return new HadoopStore(hadoopUri, hadoopJars, hadoopConfigFiles, hadoopProperties);
         }
-        return new LeaseFsStore(
-                cluster == null ? loadClientConfig() : ClientConfig.load(cluster.getClientConfigFile()));
+        ClientConfig config = cluster == null ? loadClientConfig() : ClientConfig.load(cluster.getClientConfigFile());
+        return gatewayUrl == null ? new LeaseFsStore(config) : new GatewayStore(gatewayUrl, config);
     }
 
     private List<Fault> createFaults(@Nullable LocalCluster cluster) {

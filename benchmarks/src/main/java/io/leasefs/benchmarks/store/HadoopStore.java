@@ -87,16 +87,7 @@ public final class HadoopStore implements FeedStore {
     }
 
     <T> CompletableFuture<T> submitCall(EventLoop loop, Callable<T> call) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        callExecutor.execute(() -> {
-            try {
-                T value = call.call();
-                loop.execute(() -> result.complete(value));
-            } catch (Exception e) {
-                loop.execute(() -> result.completeExceptionally(e));
-            }
-        });
-        return result;
+        return BlockingCalls.submitCall(callExecutor, loop, call);
     }
 
     @Override
