@@ -26,6 +26,7 @@
     <module>hadoop-tests</module>
     <module>benchmarks</module>
     <module>verification</module>
+    <module>distribution</module>
   </modules>
 
   <properties>

@@ -1,12 +1,12 @@
-# Sourced by bin/leasefs, whose variables home, classpath and java_options it uses. Keeps the JVM's ahead-of-time cache
-# of the client commands, which spares them most of their class loading.
+# Sourced by bin/leasefs, whose variables home, jar_directory, classpath and java_options it uses. Keeps the JVM's
+# ahead-of-time cache of the client commands, which spares them most of their class loading.
 
 # Prints the path of the cache. Its name depends on the JDK, the launcher and every jar, so a stale one is never used.
 get_aot_cache_path() {
   local checksum
-  checksum=$(stat --dereference --format '%n %i %s %y' "$JAVA_HOME/lib/modules" "$home/bin/leasefs" \
-    "$home"/cli/target/leasefs-cli-*.jar "$home"/cli/target/lib/* 2>/dev/null | sha256sum) || return 1
-  echo "$home/cli/target/aot/${checksum:0:32}.aot"
+  checksum=$(shopt -s nullglob && stat --dereference --format '%n %i %s %y' "$JAVA_HOME/lib/modules" \
+    "$home/bin/leasefs" "$jar_directory"/*.jar "$jar_directory"/lib/* 2>/dev/null | sha256sum) || return 1
+  echo "$jar_directory/aot/${checksum:0:32}.aot"
 }
 
 # Publishes cache $1 whole, by a rename. If the training run fails, the file is empty, so that it is not repeated.
@@ -32,7 +32,7 @@ add_aot_cache_option() {
   if [[ -s $cache_path ]]; then
     # The JVM starts without a cache that has vanished or that it cannot map, which needs no message.
     java_options+=("-XX:AOTCache=$cache_path" '-Xlog:aot*=off,cds*=off:stderr')
-  elif [[ ! -e $cache_path && -w $home/cli/target ]]; then
+  elif [[ ! -e $cache_path && -w $jar_directory ]]; then
     # Job control gives it a process group of its own. It must hold none of the caller's pipes or locks open.
     (
       set -m

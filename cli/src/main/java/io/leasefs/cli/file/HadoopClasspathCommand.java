@@ -12,8 +12,11 @@ import picocli.CommandLine.Command;
 public final class HadoopClasspathCommand extends Subcommand {
     @Override
     protected void runCommand() throws IOException {
-        Path jarFile = Launcher.getHomeDirectory()
-                .resolve("hadoop/target/leasefs-hadoop-" + ProductVersion.readVersion() + ".jar");
+        String version = ProductVersion.readVersion();
+        Path home = Launcher.getHomeDirectory();
+        boolean isRelease = Files.isDirectory(home.resolve("lib"));
+        Path jarFile = home.resolve(isRelease ? "maven/io/leasefs/leasefs-hadoop/" + version : "hadoop/target")
+                .resolve("leasefs-hadoop-" + version + ".jar");
         if (!Files.isRegularFile(jarFile)) {
             throw new IOException(jarFile + " does not exist. Build it with 'bin/maven -DskipTests package'.");
         }
