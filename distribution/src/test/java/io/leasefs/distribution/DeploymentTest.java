@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
  * servers, three chunk servers and a gateway, with TLS. Each machine becomes a loopback port and a directory.
  */
 class DeploymentTest {
-    private static final List<String> HOSTS = List.of("meta-1", "meta-2", "meta-3", "meta-4", "meta-5", "chunk-1", "chunk-2", "chunk-3", "gateway-1");
+    private static final List<String> HOSTS =
+            List.of("meta-1", "meta-2", "meta-3", "meta-4", "meta-5", "chunk-1", "chunk-2", "chunk-3", "gateway-1");
     private static final Pattern EXAMPLE_ADDRESS = Pattern.compile("(\\w+-\\d):\\d+");
 
     @TempDir
@@ -45,7 +46,9 @@ class DeploymentTest {
         for (String host : HOSTS) {
             Path logFile = directory.resolve(host + ".log");
             while (!Files.readString(logFile).contains("Started with")) {
-                assertThat(nodes.get(HOSTS.indexOf(host)).isAlive()).as(Files.readString(logFile)).isTrue();
+                assertThat(nodes.get(HOSTS.indexOf(host)).isAlive())
+                        .as(Files.readString(logFile))
+                        .isTrue();
                 deadline.waitForNextPoll(host + " has not started");
             }
         }
@@ -61,12 +64,27 @@ class DeploymentTest {
 
     @Test
     void ffmpegRecordsAndPlaysOverHttps() throws Exception {
-        String token = installation.runCommand("token", "create", "door", "--path", "/cameras/door", "--permissions", "read,write", "--config", "client.properties").strip();
+        String token = installation
+                .runCommand(
+                        "token",
+                        "create",
+                        "door",
+                        "--path",
+                        "/cameras/door",
+                        "--permissions",
+                        "read,write",
+                        "--config",
+                        "client.properties")
+                .strip();
         String url = "https://camera:%s@%s/files/cameras/door/clip.ts".formatted(token, getAddress("gateway-1"));
         String options = " -tls_verify 1 -ca_file credentials/ca.crt -auth_type basic ";
 
-        assertThat(runFfmpeg("-f lavfi -i testsrc2 -frames:v 250 -send_expect_100 1" + options + url)).isEmpty();
-        assertThat(runFfmpeg("-xerror" + options + "-i " + url + "?follow -f framecrc -").lines()).filteredOn(line -> line.startsWith("0,")).hasSize(250);
+        assertThat(runFfmpeg("-f lavfi -i testsrc2 -frames:v 250 -send_expect_100 1" + options + url))
+                .isEmpty();
+        assertThat(runFfmpeg("-xerror" + options + "-i " + url + "?follow -f framecrc -")
+                        .lines())
+                .filteredOn(line -> line.startsWith("0,"))
+                .hasSize(250);
     }
 
     @Test
@@ -74,38 +92,63 @@ class DeploymentTest {
         Path project = directory.resolve("consumer");
         installation.runProcess(new ProcessBuilder("cp", "-r", "src/test/resources/consumer", project.toString()));
         Path javaHome = Path.of(System.getProperty("leasefs.client.java.home"));
-        var maven = new ProcessBuilder("mvn", "--batch-mode", "--quiet", "-Dmaven.repo.local=" + createLocalRepository(),
-                "-Dleasefs.home=" + installation.home, "-Dleasefs.version=" + ProductVersion.readVersion(),
-                "-Dmdep.outputFile=classpath", "compile", "dependency:build-classpath");
+        var maven = new ProcessBuilder(
+                "mvn",
+                "--batch-mode",
+                "--quiet",
+                "-Dmaven.repo.local=" + createLocalRepository(),
+                "-Dleasefs.home=" + installation.home,
+                "-Dleasefs.version=" + ProductVersion.readVersion(),
+                "-Dmdep.outputFile=classpath",
+                "compile",
+                "dependency:build-classpath");
         maven.environment().put("JAVA_HOME", javaHome.toString());
         maven.environment().remove("MAVEN_OPTS");
         installation.runProcess(maven.directory(project.toFile()));
 
         String classpath = Files.readString(project.resolve("classpath"));
-        assertThat(Pattern.compile("/io/netty/netty-(?!tcnative)[^/]+/([^/]+)/").matcher(classpath).results().map(match -> match.group(1)).distinct()).as("Netty versions").hasSize(1);
-        var program = new ProcessBuilder(javaHome.resolve("bin/java").toString(), "-cp", "target/classes:" + classpath, "Consumer");
-        program.environment().put("LEASEFS_CONFIG", directory.resolve("client.properties").toString());
+        assertThat(Pattern.compile("/io/netty/netty-(?!tcnative)[^/]+/([^/]+)/")
+                        .matcher(classpath)
+                        .results()
+                        .map(match -> match.group(1))
+                        .distinct())
+                .as("Netty versions")
+                .hasSize(1);
+        var program = new ProcessBuilder(
+                javaHome.resolve("bin/java").toString(), "-cp", "target/classes:" + classpath, "Consumer");
+        program.environment()
+                .put("LEASEFS_CONFIG", directory.resolve("client.properties").toString());
         assertThat(installation.runProcess(program.directory(project.toFile()))).isEqualTo("written by the client");
     }
 
     private static Process startNode(String host) throws Exception {
-        String role = host.startsWith("meta") ? "metadata-server" : host.startsWith("chunk") ? "chunk-server" : "gateway";
+        String role =
+                host.startsWith("meta") ? "metadata-server" : host.startsWith("chunk") ? "chunk-server" : "gateway";
         String configFile = host + ".properties";
         writeConfigFile(role, host);
         if (!role.equals("gateway")) {
             installation.runCommand(role, "--config", configFile, "--format-only");
         }
-        Matcher execStart = Pattern.compile("(?m)^ExecStart=/opt/leasefs/bin/leasefs (.*)").matcher(Files.readString(installation.home.resolve("systemd/leasefs@.service")));
+        Matcher execStart = Pattern.compile("(?m)^ExecStart=/opt/leasefs/bin/leasefs (.*)")
+                .matcher(Files.readString(installation.home.resolve("systemd/leasefs@.service")));
         assertThat(execStart.find()).isTrue();
-        String arguments = execStart.group(1).replace("/etc/leasefs/%i.properties", configFile).replace("%i", role);
-        return installation.startProcess(installation.createCommand(arguments.split(" ")).redirectErrorStream(true).redirectOutput(directory.resolve(host + ".log").toFile()));
+        String arguments = execStart
+                .group(1)
+                .replace("/etc/leasefs/%i.properties", configFile)
+                .replace("%i", role);
+        return installation.startProcess(installation
+                .createCommand(arguments.split(" "))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(host + ".log").toFile()));
     }
 
     private static void writeConfigFile(String role, String host) throws IOException {
         String text = Files.readString(installation.home.resolve("etc/" + role + ".properties"))
                 .replaceAll("(address|name)=\\w+-1", "$1=" + host)
                 .replaceAll("/var/lib/leasefs|/mnt", host);
-        Files.writeString(directory.resolve(host + ".properties"), EXAMPLE_ADDRESS.matcher(text).replaceAll(match -> getAddress(match.group(1))));
+        Files.writeString(
+                directory.resolve(host + ".properties"),
+                EXAMPLE_ADDRESS.matcher(text).replaceAll(match -> getAddress(match.group(1))));
     }
 
     private static String getAddress(String host) {
@@ -113,7 +156,8 @@ class DeploymentTest {
     }
 
     private static String runFfmpeg(String arguments) throws Exception {
-        return installation.runProcess(new ProcessBuilder(("ffmpeg -nostdin -v error " + arguments).split(" ")).directory(directory.toFile()));
+        return installation.runProcess(
+                new ProcessBuilder(("ffmpeg -nostdin -v error " + arguments).split(" ")).directory(directory.toFile()));
     }
 
     /** Links all of Maven's local repository except LeaseFS, which must come from the archive. */
