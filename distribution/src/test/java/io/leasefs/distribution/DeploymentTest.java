@@ -66,12 +66,13 @@ class DeploymentTest {
     void ffmpegRecordsAndPlaysOverHttps() throws Exception {
         String token = installation
                 .runCommand(
+                        "admin",
                         "token",
                         "create",
                         "door",
-                        "--path",
+                        "--prefix",
                         "/cameras/door",
-                        "--permissions",
+                        "--allow",
                         "read,write",
                         "--config",
                         "client.properties")
@@ -91,7 +92,7 @@ class DeploymentTest {
     void separateMavenProjectUsesClientAndHadoopAdapter() throws Exception {
         Path project = directory.resolve("consumer");
         installation.runProcess(new ProcessBuilder("cp", "-r", "src/test/resources/consumer", project.toString()));
-        Path javaHome = Path.of(System.getProperty("leasefs.client.java.home"));
+        Path javaHome = Path.of(System.getenv().getOrDefault("JAVA17_HOME", System.getProperty("java.home")));
         var maven = new ProcessBuilder(
                 "mvn",
                 "--batch-mode",

@@ -34,11 +34,7 @@ final class GatewayFixture implements AutoCloseable {
                 .withChunkSizeBytes(4 << 20)
                 .withLeaseTimeout(Duration.ofSeconds(10)));
         node = cluster.nodes().getGateways().getFirst();
-        if (Files.notExists(cluster.nodes().getDirectory().resolve("token"))) {
-            Files.writeString(cluster.nodes().getDirectory().resolve("token"), "leasefs_" + "0".repeat(64));
-        }
-        token = Files.readString(cluster.nodes().getDirectory().resolve("token"))
-                .strip();
+        token = Files.readString(cluster.nodes().getTokenFile()).strip();
         defaultConfig = Files.readString(node.getConfigFile());
     }
 

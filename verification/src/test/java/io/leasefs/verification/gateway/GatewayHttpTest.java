@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.net.UrlEscapers;
 import com.google.common.primitives.Bytes;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.verification.acceptance.SeededContent;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -28,6 +30,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -174,7 +178,13 @@ class GatewayHttpTest {
         var request =
                 HttpRequest.newBuilder(gateway.createRequest("/stored").build().uri());
         assertThat(getHeader(gateway.sendRequest(request), "WWW-Authenticate")).startsWith("Basic ");
-        for (String value : List.of("", "Bearer", "Bearer wrong", "Basic !", "Digest " + gateway.token)) {
+        for (String value : List.of(
+                "",
+                "Bearer",
+                "Bearer wrong",
+                "Bearer " + Token.generateToken().revealText(),
+                "Basic !",
+                "Digest " + gateway.token)) {
             assertThat(gateway.sendRequest(request.setHeader("Authorization", value))
                             .statusCode())
                     .isEqualTo(401);
@@ -183,6 +193,55 @@ class GatewayHttpTest {
                 "Authorization",
                 "basic " + Base64.getEncoder().encodeToString(("any:" + gateway.token).getBytes(UTF_8)));
         assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void limitsTokenToItsPrefixAndPermissionUntilRevoked() throws Exception {
+        String authorization = "Bearer "
+                + gateway.cluster
+                        .client()
+                        .createToken("door", Set.of(Permission.WRITE), List.of("/cameras/door"))
+                        .revealText();
+        Map<String, Integer> expectedStatuses = Map.of(
+                "PUT /cameras/door/a",
+                201,
+                "GET /cameras/door/a",
+                403,
+                "PUT /cameras/doorway/a",
+                403,
+                "PUT /cameras/door/..%2Fgate/a",
+                400,
+                "GET /",
+                403,
+                "GET /stored/file.ts?follow",
+                403,
+                "HEAD /missing",
+                403,
+                "DELETE /stored/file.ts",
+                403);
+        for (var entry : expectedStatuses.entrySet()) {
+            String[] methodAndPath = entry.getKey().split(" ", 2);
+            var request = gateway.createRequest(methodAndPath[1])
+                    .method(methodAndPath[0], BodyPublishers.noBody())
+                    .setHeader("Authorization", authorization);
+            assertThat(gateway.sendRequest(request).statusCode())
+                    .as(entry.getKey())
+                    .isEqualTo(entry.getValue());
+        }
+
+        gateway.cluster.client().revokeToken("door");
+        var request = gateway.createRequest("/cameras/door/b")
+                .PUT(BodyPublishers.noBody())
+                .setHeader("Authorization", authorization);
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void deleteMovesFileToTrash() throws Exception {
+        gateway.putFile("/trashed", FILE_BYTES);
+        gateway.sendRequest(gateway.createRequest("/trashed").DELETE());
+        gateway.cluster.commands().runCommand("trash", "restore", "/trashed").assertSuccess();
+        assertThat(gateway.getPath("/trashed").body()).isEqualTo(FILE_BYTES);
     }
 
     @Test
@@ -241,7 +300,7 @@ class GatewayHttpTest {
         try (RawConnection upload = gateway.startUpload("/deleted")) {
             gateway.waitForLength("/deleted", 0);
             try (InputStream follower = followFile("/deleted?follow")) {
-                gateway.cluster.client().deletePath("/deleted", false);
+                gateway.cluster.client().deletePathPermanently("/deleted", false);
                 assertThatThrownBy(follower::readAllBytes).isInstanceOf(IOException.class);
             }
             assertReset(upload, "1\r\nx\r\n");
