@@ -23,8 +23,6 @@ final class FileLocations {
     private static final long SLOT_MASK = (1L << SLOT_BITS) - 1;
     private static final int PACKED_BITS = 3 * SLOT_BITS;
     private static final long OVERFLOW_FLAG = Long.MIN_VALUE;
-    private static final int WORDS_PER_CACHE_LINE = 8;
-    private static final int MAX_PREFETCHED_WORDS = 64;
 
     private long[] words = LongArrays.EMPTY_ARRAY;
     private @Nullable Int2ObjectOpenHashMap<IntArrayList> overflowSlots;
@@ -138,16 +136,7 @@ final class FileLocations {
         return true;
     }
 
-    /** Loads the first cache lines of the chunks' words, and returns a sum of the loaded values. */
-    long prefetchWords() {
-        long sum = 0;
-        for (int index = 0; index < Math.min(words.length, MAX_PREFETCHED_WORDS); index += WORDS_PER_CACHE_LINE) {
-            sum += words[index];
-        }
-        return sum;
-    }
-
-    private long getWord(int chunkIndex) {
+    long getWord(int chunkIndex) {
         return chunkIndex < words.length ? words[chunkIndex] : 0;
     }
 

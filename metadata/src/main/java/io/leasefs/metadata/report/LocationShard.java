@@ -22,24 +22,23 @@ final class LocationShard {
 
     @Nullable
     FileLocations findFile(long fileId) {
-        return findPage(fileId)[getIndex(fileId)];
+        return findFile(findPage(fileId), fileId);
     }
 
-    /** Loads a page-aligned range of files into the processor's cache, and returns a sum of the loaded values. */
-    long prefetchFiles(long startId, int idCount) {
-        long sum = 0;
-        for (int offset = 0; offset < idCount; offset += PAGE_SIZE) {
-            for (FileLocations locations : findPage(startId + offset)) {
-                sum += locations == null ? 0 : locations.prefetchWords();
-            }
-        }
-        return sum;
+    /** Returns the page of {@code fileId}, which the caller must not change. */
+    @Nullable
+    FileLocations[] findPage(long fileId) {
+        return pages.getOrDefault(fileId >>> PAGE_SHIFT, EMPTY_PAGE);
+    }
+
+    static @Nullable FileLocations findFile(@Nullable FileLocations[] page, long fileId) {
+        return page[getIndex(fileId)];
     }
 
     FileLocations getOrCreateFile(long fileId) {
         @Nullable
         FileLocations[] page = pages.computeIfAbsent(fileId >>> PAGE_SHIFT, _ -> new FileLocations[PAGE_SIZE]);
-        FileLocations locations = page[getIndex(fileId)];
+        FileLocations locations = findFile(page, fileId);
         if (locations == null) {
             locations = new FileLocations();
             page[getIndex(fileId)] = locations;
@@ -68,10 +67,6 @@ final class LocationShard {
             }
         });
         return fileIds.toLongArray();
-    }
-
-    private @Nullable FileLocations[] findPage(long fileId) {
-        return pages.getOrDefault(fileId >>> PAGE_SHIFT, EMPTY_PAGE);
     }
 
     private static int getIndex(long fileId) {

@@ -22,7 +22,6 @@ import java.util.function.Supplier;
 final class LocationTable {
     static final int SHARD_COUNT = 256;
     private static final int SHARD_RUN_SHIFT = 10;
-    static final int RUN_LENGTH = 1 << SHARD_RUN_SHIFT;
 
     private final LocationShard[] shards = new LocationShard[SHARD_COUNT];
     private final Supplier<long[]> slotOwners;
@@ -114,9 +113,8 @@ final class LocationTable {
         return shards[(int) (HashCommon.murmurHash3(fileId >>> SHARD_RUN_SHIFT) & (SHARD_COUNT - 1))];
     }
 
-    /** Returns the first of the {@link #RUN_LENGTH} consecutive ids that share a shard with {@code fileId}. */
-    static long getRunStart(long fileId) {
-        return fileId & -RUN_LENGTH;
+    static boolean isSameShardRun(long fileId, long otherFileId) {
+        return (fileId ^ otherFileId) >>> SHARD_RUN_SHIFT == 0;
     }
 
     long[] getSlotOwners() {

@@ -4,23 +4,26 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the slices of several servers in a {@link LocationTable}, in one pass in file id order.
  *
  * <p>One server's replicas lie several memory pages apart in the table, so a slice by itself costs a TLB miss and two
- * cache misses per replica. Merged slices share each run of files, which is loaded into the cache sequentially.
+ * cache misses per replica. Merged slices share the pages. The remaining misses overlap, because the replicas that are
+ * recorded under one acquisition of a monitor pass through four short loops instead of one long one.
  */
 final class SliceMerger {
     private static final int MAX_REPLICAS_PER_LOCK = 256;
-    private static final int MIN_SLICES_FOR_PREFETCH = 8;
 
     private final LocationTable table;
+    private final long[] fileIds = new long[MAX_REPLICAS_PER_LOCK];
+    private final int[] chunkIndexes = new int[MAX_REPLICAS_PER_LOCK];
+    private final long[] versions = new long[MAX_REPLICAS_PER_LOCK];
+    private final @Nullable FileLocations[][] pages = new FileLocations[MAX_REPLICAS_PER_LOCK][];
+    private final @Nullable FileLocations[] files = new FileLocations[MAX_REPLICAS_PER_LOCK];
 
     /** Never read. The store keeps the compiler from removing the loads that fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -32,57 +35,73 @@ final class SliceMerger {
 
     /** Records the replicas of each slice, up to its first malformed one. */
     void applySlices(List<SliceCursor> slices) {
-        var slicesByRun = new TreeMap<Long, List<SliceCursor>>();
-        Consumer<SliceCursor> enqueuer = slice -> slicesByRun
-                .computeIfAbsent(LocationTable.getRunStart(slice.reader.getFileId()), _ -> new ArrayList<>())
-                .add(slice);
-        slices.stream().filter(slice -> slice.reader.readReplica()).forEach(enqueuer);
-        while (!slicesByRun.isEmpty()) {
-            Map.Entry<Long, List<SliceCursor>> run = slicesByRun.pollFirstEntry();
-            long runStart = run.getKey();
-            LocationShard shard = table.getShard(runStart);
-            if (run.getValue().size() >= MIN_SLICES_FOR_PREFETCH) {
-                synchronized (shard) {
-                    loadSink = shard.prefetchFiles(runStart, LocationTable.RUN_LENGTH);
-                }
-            }
-            for (SliceCursor slice : run.getValue()) {
-                if (applyRun(slice, shard, runStart)) {
-                    enqueuer.accept(slice);
-                }
+        var unfinishedSlices = new PriorityQueue<SliceCursor>(
+                (left, right) -> Long.compare(left.reader.getFileId(), right.reader.getFileId()));
+        slices.stream().filter(slice -> slice.reader.readReplica()).forEach(unfinishedSlices::add);
+        while (!unfinishedSlices.isEmpty()) {
+            SliceCursor slice = unfinishedSlices.remove();
+            if (applyRun(slice)) {
+                unfinishedSlices.add(slice);
             }
         }
     }
 
-    /** Records the current replica and the following ones of its run. Returns whether the slice has more. */
-    private boolean applyRun(SliceCursor slice, LocationShard shard, long runStart) {
+    /** Records the current replica and the following ones of its shard run. Returns whether the slice has more. */
+    private boolean applyRun(SliceCursor slice) {
         SliceReader reader = slice.reader;
+        int length = 0;
+        boolean hasReplica;
+        do {
+            fileIds[length] = reader.getFileId();
+            chunkIndexes[length] = reader.getChunkIndex();
+            versions[length] = reader.getVersion();
+            length++;
+            hasReplica = reader.readReplica();
+        } while (hasReplica
+                && length < MAX_REPLICAS_PER_LOCK
+                && LocationTable.isSameShardRun(fileIds[0], reader.getFileId()));
+        LocationShard shard = table.getShard(fileIds[0]);
         synchronized (shard) {
-            long[] slotOwners = table.getSlotOwners();
-            for (int count = 0;
-                    count < MAX_REPLICAS_PER_LOCK && LocationTable.getRunStart(reader.getFileId()) == runStart;
-                    count++) {
-                FileLocations locations = shard.findFile(reader.getFileId());
-                int chunkIndex = reader.getChunkIndex();
-                if (locations == null || !locations.matchesReplica(chunkIndex, reader.getVersion())) {
-                    slice.unmatchedReplicas.add(createSealedReport(reader));
-                } else if (locations.addReplica(chunkIndex, slice.slot, slotOwners)) {
-                    slice.digestChange ^= ChunkId.computeDigest(reader.getFileId(), chunkIndex);
-                }
-                if (!reader.readReplica()) {
-                    return false;
-                }
-            }
+            loadFiles(shard, length);
+            addReplicas(slice, length);
         }
-        return true;
+        return hasReplica;
     }
 
-    private static ReplicaReport createSealedReport(SliceReader reader) {
+    private void loadFiles(LocationShard shard, int length) {
+        for (int index = 0; index < length; index++) {
+            pages[index] = shard.findPage(fileIds[index]);
+        }
+        for (int index = 0; index < length; index++) {
+            files[index] = LocationShard.findFile(pages[index], fileIds[index]);
+        }
+        long loadedWords = 0;
+        for (int index = 0; index < length; index++) {
+            FileLocations locations = files[index];
+            loadedWords += locations == null ? 0 : locations.getWord(chunkIndexes[index]);
+        }
+        loadSink = loadedWords;
+    }
+
+    private void addReplicas(SliceCursor slice, int length) {
+        long[] slotOwners = table.getSlotOwners();
+        for (int index = 0; index < length; index++) {
+            FileLocations locations = files[index];
+            int chunkIndex = chunkIndexes[index];
+            if (locations == null || !locations.matchesReplica(chunkIndex, versions[index])) {
+                slice.unmatchedReplicas.add(createSealedReport(index));
+            } else if (locations.addReplica(chunkIndex, slice.slot, slotOwners)) {
+                slice.digestChange ^= ChunkId.computeDigest(fileIds[index], chunkIndex);
+            }
+        }
+    }
+
+    private ReplicaReport createSealedReport(int index) {
         return ReplicaReport.newBuilder()
-                .setFileId(reader.getFileId())
-                .setChunkIndex(reader.getChunkIndex())
+                .setFileId(fileIds[index])
+                .setChunkIndex(chunkIndexes[index])
                 .setState(ReplicaState.SEALED)
-                .setVersion(reader.getVersion())
+                .setVersion(versions[index])
                 .build();
     }
 }
