@@ -60,7 +60,9 @@ final class InodeTable {
     }
 
     private static Stream<Inode> streamInIdOrder(Stream<Page> pages) {
-        return pages.sorted(Comparator.comparingLong(page -> page.number)).flatMap(Page::streamInodes);
+        // Without toList(), an iterator over the result would run all later stages at once and buffer their output.
+        return pages.sorted(Comparator.comparingLong(page -> page.number)).toList().stream()
+                .flatMap(Page::streamInodes);
     }
 
     private Page getWritablePage(long id) {

@@ -14,6 +14,7 @@ import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Rename;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,23 @@ class NamespaceTest {
     void checksMakeDirectoryPreconditions(String path, boolean createParents, ErrorCode expectedCode)
             throws IOException {
         assertThat(makeDirectory(path, createParents).getFailure().getCode()).isEqualTo(expectedCode);
+    }
+
+    @Test
+    void encodesSnapshotRecordsOnlyAsTheyAreConsumed() throws IOException {
+        for (int index = 0; index < 1000; index++) {
+            driver.createFile("/" + index, 0);
+        }
+        var encodedCount = new AtomicInteger();
+
+        var records = driver.getState()
+                .takeSnapshot()
+                .encodeInodes()
+                .peek(_ -> encodedCount.incrementAndGet())
+                .iterator();
+
+        assertThat(records.next().getId()).isEqualTo(Inode.ROOT_ID);
+        assertThat(encodedCount).hasValueLessThan(100);
     }
 
     @Test
