@@ -1,6 +1,5 @@
 package io.leasefs.protocol;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -15,8 +14,6 @@ public record FilePath(ImmutableList<String> names) {
     public static final int MAX_PATH_BYTES = 4096;
     public static final int MAX_NAME_BYTES = 255;
 
-    private static final Splitter NAME_SPLITTER = Splitter.on('/').omitEmptyStrings();
-
     /**
      * Parses {@code text}.
      *
@@ -24,11 +21,12 @@ public record FilePath(ImmutableList<String> names) {
      *     or contains a control character, {@code .} or {@code ..}
      */
     public static FilePath parse(String text) throws LeaseFsException {
-        if (text.length() > MAX_PATH_BYTES || countUtf8Bytes(text) > MAX_PATH_BYTES) {
+        boolean isPrintableAscii = isPrintableAscii(text);
+        if (text.length() > MAX_PATH_BYTES || (!isPrintableAscii && countUtf8Bytes(text) > MAX_PATH_BYTES)) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "path is longer than %d bytes of UTF-8", MAX_PATH_BYTES);
         }
-        for (int index = 0; index < text.length(); index++) {
+        for (int index = 0; !isPrintableAscii && index < text.length(); index++) {
             if (Character.isISOControl(text.charAt(index))) {
                 throw LeaseFsException.create(
                         ErrorCode.INVALID_ARGUMENT,
@@ -40,13 +38,13 @@ public record FilePath(ImmutableList<String> names) {
         if (!text.startsWith("/")) {
             throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "path \"%s\" does not start with /", text);
         }
-        ImmutableList<String> names = ImmutableList.copyOf(NAME_SPLITTER.split(text));
+        ImmutableList<String> names = splitNames(text);
         for (String name : names) {
             if (name.equals(".") || name.equals("..")) {
                 throw LeaseFsException.create(
                         ErrorCode.INVALID_ARGUMENT, "path \"%s\" has the component \"%s\"", text, name);
             }
-            if (countUtf8Bytes(name) > MAX_NAME_BYTES) {
+            if ((isPrintableAscii ? name.length() : countUtf8Bytes(name)) > MAX_NAME_BYTES) {
                 throw LeaseFsException.create(
                         ErrorCode.INVALID_ARGUMENT,
                         "path \"%s\" has a name longer than %d bytes of UTF-8",
@@ -80,6 +78,29 @@ public record FilePath(ImmutableList<String> names) {
     @Override
     public String toString() {
         return "/" + String.join("/", names);
+    }
+
+    private static boolean isPrintableAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Guava's {@code Splitter} makes a virtual call per character, which doubles the cost of {@link #parse}. */
+    private static ImmutableList<String> splitNames(String text) {
+        ImmutableList.Builder<String> names = ImmutableList.builder();
+        for (int startIndex = 1; startIndex < text.length(); ) {
+            int slashIndex = text.indexOf('/', startIndex);
+            int endIndex = slashIndex < 0 ? text.length() : slashIndex;
+            if (endIndex > startIndex) {
+                names.add(text.substring(startIndex, endIndex));
+            }
+            startIndex = endIndex + 1;
+        }
+        return names.build();
     }
 
     private static int countUtf8Bytes(String text) throws LeaseFsException {
