@@ -50,6 +50,9 @@ public final class Protocols {
     /** The width of a session's window of request ids, which bounds its recorded results. */
     public static final int MAX_PENDING_EDITS = 16_384;
 
+    /** The most open sessions of a cluster. */
+    public static final int MAX_SESSIONS = 100_000;
+
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
     private Protocols() {}

@@ -195,6 +195,7 @@ public final class MetadataState {
             }
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
+                sessions.checkCapacity();
                 long sessionId = idAllocator.allocateSessionId();
                 sessions.openSession(sessionId, edit.getOwnerTokenHash());
                 return MetadataResponse.newBuilder()

@@ -53,6 +53,16 @@ public final class SessionTable {
                 .toArray();
     }
 
+    /** Throws {@code NO_SPACE} unless another session may be opened. */
+    void checkCapacity() throws LeaseFsException {
+        if (sessions.size() >= Protocols.MAX_SESSIONS) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE,
+                    "the cluster has its limit of %d client sessions; close unused clients, or share one client among many files",
+                    Protocols.MAX_SESSIONS);
+        }
+    }
+
     void openSession(long sessionId, ByteString ownerTokenHash) {
         sessions.put(sessionId, new Session(ownerTokenHash));
     }

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +19,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MetadataStateTest {
     static LongStream listSeeds() {
         return LongStream.range(0, 30);
+    }
+
+    @Test
+    void refusesSessionsBeyondTheLimitUntilOneEnds() throws IOException {
+        var driver = new StateDriver();
+        while (driver.getState().getSessions().getSessionCount() < Protocols.MAX_SESSIONS) {
+            driver.openSession();
+        }
+        Edit.Builder openSession = Edit.newBuilder().setOpenSession(Empty.getDefaultInstance());
+
+        Failure failure = driver.applyEdit(openSession).getFailure();
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.NO_SPACE);
+        assertThat(failure.getMessage()).contains("limit of 100000 client sessions");
+
+        driver.applyEdit(Edit.newBuilder().setEndSessionId(driver.getSessionId()));
+        assertThat(driver.applyEdit(openSession).hasSession()).isTrue();
     }
 
     @ParameterizedTest
