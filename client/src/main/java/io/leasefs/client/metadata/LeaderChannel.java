@@ -7,6 +7,7 @@ import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -43,6 +44,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     private final EventLoop loop;
     private final Network network;
+    private final Token token;
     private final CappedStopwatch clock;
     private final Map<String, MetadataPeer> peers = new LinkedHashMap<>();
     private final Set<MetadataCall> calls = new LinkedHashSet<>();
@@ -55,7 +57,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private long lastProbeNanos = -MAX_PROBE_INTERVAL_NANOS;
     private boolean isClosed;
 
-    LeaderChannel(EventLoop loop, Network network, List<String> addresses) {
+    LeaderChannel(EventLoop loop, Network network, List<String> addresses, Token token) {
+        this.token = token;
         this.loop = loop;
         this.network = network;
         this.clock = new CappedStopwatch(loop, TICK_NANOS);
@@ -64,7 +67,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     private MetadataPeer addPeer(String address) {
-        return peers.computeIfAbsent(address, key -> new MetadataPeer(loop, network, key, this));
+        return peers.computeIfAbsent(address, key -> new MetadataPeer(loop, network, key, token, this));
     }
 
     /** Completes the call with the leader's response, which may hold a failure, or fails it. */

@@ -57,7 +57,7 @@ public final class MetadataClient {
         this.network = network;
         this.operationTimeout = operationTimeout;
         this.expiryHandler = expiryHandler;
-        this.channel = new LeaderChannel(loop.getEventLoop(), network, addresses);
+        this.channel = new LeaderChannel(loop.getEventLoop(), network, addresses, token);
         this.token = token;
         this.closesIdleSession = false;
         this.sessionsByToken = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -34,6 +35,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private final EventLoop loop;
     private final Network network;
     private final String address;
+    private final Token token;
     private final Listener listener;
     private @Nullable Connection<MetadataRequest> connection;
     private @Nullable Failure connectionFailure;
@@ -44,7 +46,8 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private long silenceStartNanos;
     private boolean hasNewResponse;
 
-    MetadataPeer(EventLoop loop, Network network, String address, Listener listener) {
+    MetadataPeer(EventLoop loop, Network network, String address, Token token, Listener listener) {
+        this.token = token;
         this.loop = loop;
         this.network = network;
         this.address = address;
@@ -75,6 +78,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
             lastPingNanos = nowNanos;
             send(MetadataRequest.newBuilder()
                     .setCallId(pingCallId)
+                    .setToken(token.revealBytes())
                     .setPing(Empty.getDefaultInstance())
                     .build());
         }

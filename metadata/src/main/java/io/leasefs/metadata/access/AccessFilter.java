@@ -48,6 +48,10 @@ public final class AccessFilter {
     /** Answers a request that arrived on {@code connection} exactly once, inline or later. */
     public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         if (request.hasPing()) {
+            // During an election every client pings every server, far more sockets than may stay unauthenticated.
+            if (authorizer.findToken(stateSupplier.get(), request.getToken()) != null) {
+                connection.markAuthenticated();
+            }
             // Only the leader knows every token, and a ping is how a client finds it.
             requestHandler.accept(request, callback);
             return;

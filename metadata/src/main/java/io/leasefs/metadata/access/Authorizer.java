@@ -56,7 +56,8 @@ final class Authorizer {
         }
     }
 
-    private @Nullable TokenEntry findToken(MetadataState state, ByteString tokenBytes) {
+    @Nullable
+    TokenEntry findToken(MetadataState state, ByteString tokenBytes) {
         // Requests arrive in batches of one client, so this saves most hashing.
         byte[] token = tokenBytes.toByteArray();
         if (!MessageDigest.isEqual(token, lastToken)) {
