@@ -3,6 +3,7 @@ package io.leasefs.benchmarks;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
 import io.leasefs.benchmarks.fault.Fault;
 import io.leasefs.benchmarks.lease.LeaseBenchmark;
@@ -19,13 +20,19 @@ import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.benchmarks.stream.LoadDriver;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.common.Subcommand;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.security.Permission;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code leasefs bench leases}. The field values are the defaults. */
 @Command(
@@ -48,6 +55,12 @@ final class LeasesCommand extends BenchmarkCommand {
             paramLabel = "N",
             description = "Sessions that hold a lease and only renew it. Default: 0.")
     int idleSessionCount;
+
+    @Option(
+            names = "--sessions-per-connection",
+            paramLabel = "N",
+            description = "Idle sessions that share a connection, each under a temporary token. Default: 1.")
+    int sessionsPerConnection = 1;
 
     @Option(names = "--flush-size", paramLabel = "SIZE", description = "Default: 1000.")
     Long flushSizeBytes = 1000L;
@@ -78,23 +91,24 @@ final class LeasesCommand extends BenchmarkCommand {
     @Option(names = "--kill-leader-in-recovery", description = "Kill the leader once a third of the files is closed.")
     boolean killsLeader;
 
-    /** A child process of {@code bench leases}. */
+    /** A child process of {@code bench leases}. It exits when the parent does. */
     @Command(name = "lease-writers", hidden = true)
     static final class WritersCommand extends Subcommand {
-        @Parameters
-        String shareJson = "";
 
         @Override
         protected void runCommand() throws IOException, InterruptedException {
+            var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
             new ObjectMapper()
-                    .readValue(shareJson, WriterProcess.class)
-                    .runSessions(new LeaseFsStore(loadClientConfig()));
+                    .readValue(input.readLine(), WriterProcess.class)
+                    .startSessions(new LeaseFsStore(loadClientConfig()));
+            input.readAllLines();
         }
     }
 
     @Override
     Duration checkWorkload() {
         createWorkload("");
+        checkArgument(sessionsPerConnection > 0, "--sessions-per-connection must be positive");
         checkArgument(hadoopUri == null, "bench leases does not support --hadoop-uri");
         checkArgument(editsPerSecond > 0, "--edit-rate must be positive, got %s", editsPerSecond);
         checkArgument(
@@ -114,13 +128,23 @@ final class LeasesCommand extends BenchmarkCommand {
         String directory = "/bench-" + UUID.randomUUID();
         LeaseWorkload workload = createWorkload(directory + "/leased");
         try (store;
+                var tokens = Closer.create();
                 var writers = new WriterProcesses(workload)) {
             store.createDirectory(directory);
             store.createDirectory(workload.directory());
+            LeaseFsClient client = ((LeaseFsStore) store).getBlockingClient();
+            List<String> extraTokens = new ArrayList<>();
+            for (int index = 1; index < sessionsPerConnection; index++) {
+                String name = directory.substring(1) + "-" + index;
+                extraTokens.add(client.createToken(name, Set.of(Permission.WRITE), List.of(directory))
+                        .revealText());
+                tokens.register(() -> client.revokeToken(name));
+            }
             writers.startSessions(
-                    localCluster == null ? findConfigFile().orElseThrow() : localCluster.getClientConfigFile());
+                    localCluster == null ? findConfigFile().orElseThrow() : localCluster.getClientConfigFile(),
+                    extraTokens);
             try (var load = new EditLoad(store, directory, EDIT_CLIENT_COUNT, EDIT_FILE_COUNT)) {
-                LeaseReport report = new LeaseBenchmark(workload, ((LeaseFsStore) store).getBlockingClient(), writers)
+                LeaseReport report = new LeaseBenchmark(workload, client, writers)
                         .runBenchmark(
                                 load,
                                 editsPerSecond,

@@ -3,49 +3,66 @@ package io.leasefs.benchmarks.lease;
 import com.google.common.base.Throwables;
 import io.leasefs.benchmarks.lease.WriterTable.Column;
 import io.leasefs.benchmarks.store.FeedStore;
+import io.leasefs.benchmarks.store.LeaseFsStore;
+import io.leasefs.client.AsyncClient;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One process's share of a {@link LeaseWorkload}: the sessions whose index is {@code processIndex} modulo
- * {@code processCount}. Each is a client of its own, with its own connections. The parent passes this record as JSON.
+ * {@code processCount}. The parent passes this record as one line of JSON on stdin.
+ *
+ * @param extraTokens each gives one more idle session per connection, because a client has one session per token
  */
-public record WriterProcess(LeaseWorkload workload, String tableFile, int processIndex, int processCount) {
+public record WriterProcess(
+        LeaseWorkload workload, String tableFile, int processIndex, int processCount, List<String> extraTokens) {
     private static final int MAX_STARTING_SESSIONS = 32;
 
-    /** Starts the sessions, and returns when the parent closes stdin. */
-    public void runSessions(FeedStore store) throws IOException, InterruptedException {
+    /** Starts the sessions, which then run on daemon threads. */
+    public void startSessions(LeaseFsStore store) throws IOException, InterruptedException {
         var table = new WriterTable(Path.of(tableFile), workload.countSessions());
         List<EventLoop> loops = new EventLoopPool("writer", 2).getLoops();
         var startPermits = new Semaphore(MAX_STARTING_SESSIONS);
+        Queue<AsyncClient> idleClients = new ArrayDeque<>();
         for (int index = processIndex; index < workload.countSessions(); index += processCount) {
             var session = new Session(workload, table, index, loops.get(index / processCount % loops.size()));
-            FeedStore.Client client = store.openClient(session.loop());
             startPermits.acquire();
-            session.loop().execute(() -> session.startSession(client).whenComplete((_, _) -> startPermits.release()));
+            CompletableFuture<?> start = index < workload.writerCount()
+                    ? store.openClient(session.loop())
+                            .createFile(workload.getPath(index), true)
+                            .thenComposeAsync(session::startFlushes, session.loop())
+                    : takeIdleClient(store, session.loop(), idleClients).createFile(workload.getPath(index));
+            start.thenRun(session::markReady).whenComplete((_, error) -> {
+                session.recordFailure(error);
+                startPermits.release();
+            });
         }
-        System.in.readAllBytes();
+    }
+
+    private AsyncClient takeIdleClient(LeaseFsStore store, EventLoop loop, Queue<AsyncClient> idleClients) {
+        if (idleClients.isEmpty()) {
+            AsyncClient client = store.openAsyncClient(loop);
+            idleClients.add(client);
+            extraTokens.forEach(token -> idleClients.add(client.withToken(Token.fromText(token))));
+        }
+        return idleClients.remove();
     }
 
     private record Session(LeaseWorkload workload, WriterTable table, int index, EventLoop loop) {
-        CompletableFuture<?> startSession(FeedStore.Client client) {
-            return client.createFile(workload.getPath(index), isWriter())
-                    .thenCompose(writer -> isWriter() ? startFlushes(writer) : CompletableFuture.completedFuture(null))
-                    .thenRun(() -> table.setValue(index, Column.IS_READY, 1))
-                    .whenComplete((_, error) -> recordFailure(error));
+        void markReady() {
+            table.setValue(index, Column.IS_READY, 1);
         }
 
-        private boolean isWriter() {
-            return index < workload.writerCount();
-        }
-
-        private CompletableFuture<Void> startFlushes(FeedStore.Writer writer) {
+        CompletableFuture<Void> startFlushes(FeedStore.Writer writer) {
             return appendAndFlush(writer)
                     .thenRun(() -> scheduleFlush(
                             writer, loop.getNanoTime() + loop.getRandom().nextLong(workload.flushIntervalNanos())));

@@ -5,6 +5,7 @@ import io.leasefs.benchmarks.lease.WriterTable.Column;
 import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.common.Deadline;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,18 +31,25 @@ public final class WriterProcesses implements AutoCloseable {
     }
 
     /** Returns when every session holds its lease, and every writer has flushed. */
-    public void startSessions(Path clientConfigFile) throws IOException {
+    public void startSessions(Path clientConfigFile, List<String> extraTokens) throws IOException {
         int processCount = (int) Math.ceil((double) workload.writerCount() / MAX_WRITERS_PER_PROCESS
                 + (double) workload.idleSessionCount() / MAX_SESSIONS_PER_PROCESS);
         System.err.printf("Starting %d sessions in %d processes%n", workload.countSessions(), processCount);
         for (int index = 0; index < processCount; index++) {
             String share = new ObjectMapper()
-                    .writeValueAsString(new WriterProcess(workload, tableFile.toString(), index, processCount));
-            processes.add(Launcher.createProcessBuilder(
-                            "bench", "lease-writers", "--config", clientConfigFile.toString(), share)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start());
+                    .writeValueAsString(
+                            new WriterProcess(workload, tableFile.toString(), index, processCount, extraTokens));
+            processes.add(
+                    Launcher.createProcessBuilder("bench", "lease-writers", "--config", clientConfigFile.toString())
+                            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                            .redirectError(ProcessBuilder.Redirect.INHERIT)
+                            .start());
+            processes
+                    .getLast()
+                    .outputWriter(StandardCharsets.UTF_8)
+                    .append(share)
+                    .append('\n')
+                    .flush();
         }
         var deadline = new Deadline(START_TIMEOUT);
         while (table.streamColumn(Column.IS_READY).sum() < workload.countSessions()) {

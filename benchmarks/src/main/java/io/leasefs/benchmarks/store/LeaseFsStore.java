@@ -52,7 +52,8 @@ public final class LeaseFsStore implements FeedStore {
         return blockingClient;
     }
 
-    private AsyncClient openAsyncClient(EventLoop loop) {
+    /** Opens a client with its own connections, which {@link #close} closes. */
+    public AsyncClient openAsyncClient(EventLoop loop) {
         networks.add(config.createNetwork());
         AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
         writingClients.add(client);
