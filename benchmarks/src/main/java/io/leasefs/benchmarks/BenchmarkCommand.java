@@ -95,9 +95,6 @@ abstract class BenchmarkCommand extends ReportCommand {
             description = "For a temporary cluster. Default: ${DEFAULT-VALUE}.")
     StoreType storeType = StoreType.DEFAULT;
 
-    @Option(names = "--tls", description = "For a temporary cluster: encrypt all traffic.")
-    boolean hasTls;
-
     /** The cluster under test while {@link #measureStore} runs, if it is local. */
     @Nullable
     LocalCluster localCluster;

@@ -14,6 +14,9 @@ abstract class ReportCommand extends Subcommand {
             description = "The parent directory of a temporary cluster. Default: ${DEFAULT-VALUE}.")
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+    @Option(names = "--tls", description = "For a temporary cluster: encrypt all traffic.")
+    boolean hasTls;
+
     @Option(names = "--json", description = "Print the report as one JSON line last.")
     boolean isJsonRequested;
 

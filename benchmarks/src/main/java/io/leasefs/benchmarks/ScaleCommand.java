@@ -6,6 +6,7 @@ import io.leasefs.benchmarks.scale.BackgroundBenchmark;
 import io.leasefs.benchmarks.scale.FailoverBenchmark;
 import io.leasefs.benchmarks.scale.ScaleSettings;
 import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.metadata.MetadataSettings;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -43,14 +44,18 @@ abstract class ScaleCommand extends ReportCommand {
         if (editsPerSecond <= 0) {
             throw createUsageError("--rate must be positive, got " + editsPerSecond);
         }
+        ClusterSettings cluster;
         try {
-            ClusterSettings.DEFAULT.withBasePort(basePort);
+            cluster = ClusterSettings.DEFAULT
+                    .withBasePort(basePort)
+                    .withTls(hasTls)
+                    .withPolicy(MetadataSettings.DEFAULT);
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }
         return measureCluster(
                 sizeOptions.createNamespace().getSize(),
-                new ScaleSettings(temporaryDirectory, basePort, editsPerSecond));
+                new ScaleSettings(temporaryDirectory, cluster, editsPerSecond));
     }
 
     @Command(

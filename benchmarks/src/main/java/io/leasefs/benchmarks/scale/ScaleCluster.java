@@ -17,7 +17,6 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
-import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -67,9 +66,7 @@ final class ScaleCluster implements Closeable {
         timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000);
         checkMemory();
         try {
-            processes = LocalCluster.createTemporary(
-                    settings.temporaryDirectory(),
-                    ClusterSettings.DEFAULT.withBasePort(settings.basePort()).withPolicy(MetadataSettings.DEFAULT));
+            processes = LocalCluster.createTemporary(settings.temporaryDirectory(), settings.cluster());
             resources.register(processes::close);
             installImages();
             clientConfig = ClientConfig.load(processes.getClientConfigFile()).withOperationTimeout(timeout);

@@ -1,10 +1,11 @@
 package io.leasefs.benchmarks.scale;
 
+import io.leasefs.cli.cluster.ClusterSettings;
 import java.nio.file.Path;
 
 /**
  * How a benchmark runs its {@link ScaleCluster}.
  *
- * @param basePort the first port of the metadata servers, or 0 for any free range
+ * @param cluster the local cluster, of which only the metadata servers are started
  */
-public record ScaleSettings(Path temporaryDirectory, int basePort, int editsPerSecond) {}
+public record ScaleSettings(Path temporaryDirectory, ClusterSettings cluster, int editsPerSecond) {}

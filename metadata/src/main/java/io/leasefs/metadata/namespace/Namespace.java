@@ -305,6 +305,11 @@ public final class Namespace {
 
     /** Adds an inode from an image. {@link #rebuildIndexes} must follow the last one. */
     void loadInode(Inode inode) {
+        checkArgument(inodes.findInode(inode.id()) == null, "inode id %s occurs twice", inode.id());
+        // Linking now overlaps with the decoding of later blocks. Only a moved inode can precede its parent.
+        if (followsParent(inode)) {
+            linkLoadedInode(inode);
+        }
         switch (inode) {
             case FileInode file -> putFile(file);
             case DirectoryInode directory -> putDirectory(directory);
@@ -312,7 +317,7 @@ public final class Namespace {
         }
     }
 
-    /** Links the loaded inodes, and throws unless they form trees. */
+    /** Links the remaining loaded inodes, and throws unless all form trees. */
     void rebuildIndexes() {
         trashEditor.get().checkEntries();
         var rootedDirectoryIds = new LongOpenHashSet();
@@ -320,14 +325,24 @@ public final class Namespace {
             checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
             if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
                 detachedDirectoryIds.add(getDirectory(inode.id()).id());
-            } else if (inode.parentId() != Inode.NO_PARENT_ID && inode.parentId() != Inode.TRASH_PARENT_ID) {
-                long siblingId = getDirectory(inode.parentId()).childIds().putChild(inode.name(), inode.id());
-                checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
+            } else if (inode.parentId() != Inode.NO_PARENT_ID
+                    && inode.parentId() != Inode.TRASH_PARENT_ID
+                    && !followsParent(inode)) {
+                linkLoadedInode(inode);
             }
             if (inode instanceof DirectoryInode) {
                 checkAncestors(inode, rootedDirectoryIds);
             }
         });
+    }
+
+    private static boolean followsParent(Inode inode) {
+        return inode.parentId() > 0 && inode.parentId() < inode.id();
+    }
+
+    private void linkLoadedInode(Inode inode) {
+        long siblingId = getDirectory(inode.parentId()).childIds().putChild(inode.name(), inode.id());
+        checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
     }
 
     /** Refuses a cycle, on which every walk to the root would hang. Each directory is visited once in all. */

@@ -234,7 +234,7 @@ public final class ReportReceiver {
             case TERM_REJECTED -> listener.onTermRejected(stream, message.getTermRejected());
             case FENCE_RESULTS -> listener.onFenceResults(stream, message.getFenceResults());
             case COPY_RESULT -> listener.onCopyResult(message.getCopyResult());
-            case HELLO -> slicePuller.requestSlice(stream);
+            case HELLO -> slicePuller.requestSlice(stream, 0);
             case BODY_NOT_SET -> {}
         }
     }
@@ -276,7 +276,7 @@ public final class ReportReceiver {
             stream.isReportComplete = true;
             listener.onReportComplete();
         } else if (stream.isOpen) {
-            slicePuller.requestSlice(stream);
+            slicePuller.requestSlice(stream, cursor.reader.getFileId());
         }
         drainMessages(server.getStream());
     }
@@ -290,6 +290,9 @@ public final class ReportReceiver {
     }
 
     private void closeStream(ReportStream stream) {
+        if (!stream.isOpen) {
+            return;
+        }
         if (!stream.heldMessages.isEmpty()) {
             streamsAwaitingLog.remove(stream.heldMessages.element().getSeenPosition(), stream);
         }

@@ -23,6 +23,7 @@ public final class ReportStream {
     long heldByteCount;
     int slot = SlotTable.NO_SLOT;
     long sealedDigest;
+    long lastSlicedFileId;
     long lastMessageNanos;
     boolean isOpen = true;
     boolean isRetired;

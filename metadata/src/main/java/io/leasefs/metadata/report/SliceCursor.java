@@ -10,6 +10,7 @@ import java.util.List;
 final class SliceCursor {
     final SliceReader reader;
     final int slot;
+    final boolean isEmpty;
 
     /** The replicas that the logged extents do not confirm, which were not recorded. */
     final List<ReplicaReport> unmatchedReplicas = new ArrayList<>();
@@ -17,8 +18,10 @@ final class SliceCursor {
     /** The XOR of the digests of the replicas that were new for the slot. */
     long digestChange;
 
+    /** Creates a cursor at the first replica. */
     SliceCursor(SealedSlice slice, int slot) {
         this.reader = new SliceReader(slice);
         this.slot = slot;
+        this.isEmpty = !reader.readReplica();
     }
 }

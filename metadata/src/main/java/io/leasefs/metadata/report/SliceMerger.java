@@ -37,7 +37,7 @@ final class SliceMerger {
     void applySlices(List<SliceCursor> slices) {
         var unfinishedSlices = new PriorityQueue<SliceCursor>(
                 (left, right) -> Long.compare(left.reader.getFileId(), right.reader.getFileId()));
-        slices.stream().filter(slice -> slice.reader.readReplica()).forEach(unfinishedSlices::add);
+        slices.stream().filter(slice -> !slice.isEmpty).forEach(unfinishedSlices::add);
         while (!unfinishedSlices.isEmpty()) {
             SliceCursor slice = unfinishedSlices.remove();
             if (applyRun(slice)) {

@@ -1,25 +1,29 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.protocol.wire.ReportCommand;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 
 /**
- * Pulls the slices of full reports from a bounded number of servers at a time, in rotation. The bound limits the
- * memory of unapplied slices and the worker pool's queue when thousands of servers report at once.
+ * Pulls the slices of full reports from a bounded number of servers at a time. The bound limits the
+ * memory of unapplied slices and the worker pool's queue when thousands of servers report at once. The server that
+ * has reported the least goes first, so that concurrent slices cover the same files.
  */
 final class SlicePuller {
-    private static final int MAX_PULL_COUNT = 1536;
+    private static final int MAX_PULL_COUNT = 2048;
 
     /** After this time an unfinished pull no longer counts, so that slow servers do not block the others. */
-    private static final long PULL_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long PULL_TIMEOUT_NANOS = 2_000_000_000;
 
     private static final ReportCommand PULL_COMMAND =
             ReportCommand.newBuilder().setPullSliceCount(1).build();
 
-    private final SequencedSet<ReportStream> waitingStreams = new LinkedHashSet<>();
+    private final SequencedSet<ReportStream> waitingStreams =
+            new TreeSet<>(Comparator.<ReportStream>comparingLong(stream -> stream.lastSlicedFileId)
+                    .thenComparingInt(stream -> stream.slot));
     private final Map<ReportStream, Long> pullDeadlines = new LinkedHashMap<>();
     private long nowNanos;
 
@@ -27,7 +31,8 @@ final class SlicePuller {
         return pullDeadlines.size();
     }
 
-    void requestSlice(ReportStream stream) {
+    void requestSlice(ReportStream stream, long lastSlicedFileId) {
+        stream.lastSlicedFileId = lastSlicedFileId;
         waitingStreams.add(stream);
         sendPulls();
     }

@@ -3,24 +3,27 @@ package io.leasefs.metadata.report;
 import com.google.common.collect.Lists;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Collects slices into batches, each of which one worker merges. */
+/**
+ * Collects slices into batches, each of which one worker merges. Merging pays only for slices that cover the same
+ * files, so a group of slices is sorted by file id before it is divided.
+ */
 final class SliceQueue {
-    private static final int MAX_BATCH_SIZE = 128;
+    /** While one group is collected, the workers apply the others. */
+    private static final int GROUP_COUNT = 4;
 
-    /** The slices that are being pulled are divided into this many batches, so that several workers are busy. */
-    private static final int BATCH_COUNT = 12;
-
-    private static final long MAX_BATCH_DELAY_NANOS = 50_000_000;
+    private static final int BATCHES_PER_GROUP = 4;
+    private static final long MAX_GROUP_DELAY_NANOS = 250_000_000;
 
     private final EventLoop loop;
     private final Executor workerPool;
     private final LocationTable locations;
     private List<QueuedSlice> queuedSlices = new ArrayList<>();
-    private EventLoop.@Nullable Timer batchTimer;
+    private EventLoop.@Nullable Timer groupTimer;
 
     private record QueuedSlice(SliceCursor cursor, Runnable callback) {}
 
@@ -37,22 +40,25 @@ final class SliceQueue {
      */
     void submitSlice(SliceCursor cursor, int pullCount, Runnable callback) {
         queuedSlices.add(new QueuedSlice(cursor, callback));
-        if (queuedSlices.size() >= Math.min(MAX_BATCH_SIZE, pullCount / BATCH_COUNT)) {
-            startBatch();
-        } else if (batchTimer == null) {
-            batchTimer = loop.schedule(MAX_BATCH_DELAY_NANOS, this::startBatch);
+        if (queuedSlices.size() >= pullCount / GROUP_COUNT) {
+            startGroup();
+        } else if (groupTimer == null) {
+            groupTimer = loop.schedule(MAX_GROUP_DELAY_NANOS, this::startGroup);
         }
     }
 
-    private void startBatch() {
-        if (batchTimer != null) {
-            batchTimer.cancel();
-            batchTimer = null;
+    private void startGroup() {
+        if (groupTimer != null) {
+            groupTimer.cancel();
+            groupTimer = null;
         }
-        List<QueuedSlice> batch = queuedSlices;
+        List<QueuedSlice> group = queuedSlices;
         queuedSlices = new ArrayList<>();
-        WorkerTasks.runOnWorker(
-                workerPool, loop, () -> applyBatch(batch), callbacks -> callbacks.forEach(loop::execute));
+        group.sort(Comparator.comparingLong(slice -> slice.cursor().reader.getFileId()));
+        for (List<QueuedSlice> batch : Lists.partition(group, Math.ceilDiv(group.size(), BATCHES_PER_GROUP))) {
+            WorkerTasks.runOnWorker(
+                    workerPool, loop, () -> applyBatch(batch), callbacks -> callbacks.forEach(loop::execute));
+        }
     }
 
     private List<Runnable> applyBatch(List<QueuedSlice> batch) {

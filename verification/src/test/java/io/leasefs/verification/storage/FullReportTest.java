@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Full reports of more chunk servers than a metadata server pulls from at once. */
 class FullReportTest {
-    private static final int SERVER_COUNT = 2000;
+    private static final int SERVER_COUNT = 2500;
     private static final SealedSlice LAST_SLICE = new SliceWriter().buildSlice(true);
 
     private final Scheduler scheduler = new Scheduler(1);
@@ -63,7 +63,7 @@ class FullReportTest {
         assertThat(pullCount).isPositive().isLessThan(SERVER_COUNT);
 
         connectServers(SERVER_COUNT, List.of(new SliceWriter().buildSlice(false), LAST_SLICE));
-        scheduler.runFor(Duration.ofSeconds(5));
+        scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(storage.countReportedServers()).isEqualTo(SERVER_COUNT);
         assertThat(closeCount).isZero();
