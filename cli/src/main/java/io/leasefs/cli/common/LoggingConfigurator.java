@@ -19,6 +19,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     private static final List<String> VERBOSE_LIBRARIES =
             List.of("com.alipay", "io.grpc", "io.netty", "org.eclipse.jetty");
 
+    /** Below level INFO they dump requests, and with them tokens. */
+    private static final List<String> TRAFFIC_LOGGERS = List.of("io.grpc", "org.eclipse.jetty");
+
     @Override
     public ExecutionStatus configure(LoggerContext context) {
         if (System.getProperty(ClassicConstants.CONFIG_FILE_PROPERTY) != null
@@ -32,6 +35,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
             rootLogger.addAppender(createAppender(context));
             // Protobuf warns about the age of JRaft's generated code.
             context.getLogger("com.google.protobuf").setLevel(Level.ERROR);
+        }
+        if (!level.isGreaterOrEqual(Level.INFO)) {
+            TRAFFIC_LOGGERS.forEach(name -> context.getLogger(name).setLevel(Level.INFO));
         }
         if (level.equals(Level.INFO)) {
             VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(Level.WARN));

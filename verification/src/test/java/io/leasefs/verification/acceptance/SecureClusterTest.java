@@ -4,6 +4,7 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.LeaseFsOutputStream;
@@ -14,6 +15,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +129,21 @@ class SecureClusterTest {
                 .assertFailure("certificate is not acceptable");
         commands.runCommand("ls", createConfigOption(rootToken, "operation.timeout=3s"), "/")
                 .assertFailure("tls.ca.file");
+    }
+
+    @Test
+    void logsNoPartOfTokenAtTraceLevel() throws Exception {
+        ProcessBuilder command = commands.createProcessBuilder("mkdir", "/traced");
+        command.environment().put("LEASEFS_JAVA_OPTIONS", "-Dleasefs.log.level=TRACE");
+        ByteString tokenPart =
+                Token.readFile(cluster.nodes().getTokenFile()).revealBytes().substring(8, 24);
+
+        CommandResult result = commands.runCommand(command);
+
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stderr())
+                .contains("DEBUG")
+                .doesNotContain(tokenPart.toStringUtf8(), HexFormat.of().formatHex(tokenPart.toByteArray()));
     }
 
     @Test
