@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.Launcher;
+import io.leasefs.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,21 @@ class BenchmarkCommandTest {
     @AfterEach
     void killProcess() {
         process.destroyForcibly();
+    }
+
+    @Test
+    void recordsAndFollowsThroughGatewayWhileNodesFail() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(ClusterSettings.DEFAULT.withGatewayCount(1))) {
+            startCommand(
+                    "bench feeds --feeds 20 --flush-size 200001 --flush-interval 2s --warm-up 2s --duration 6s --no-prefill --json"
+                            + " --fault 1s:kill-chunk-server:1s --fault 2s:kill-leader:1s --cluster-dir "
+                            + cluster.getDirectory() + " --gateway "
+                            + cluster.findGatewayUrl().orElseThrow());
+
+            JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
+            assertThat(report.at("/passed").asBoolean()).isTrue();
+            assertThat(report.at("/verified_bytes").asLong()).isEqualTo(20 * 4 * 200_001);
+        }
     }
 
     @Test
