@@ -1,9 +1,12 @@
 package io.leasefs.chunkserver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.pipeline.PipelineService;
+import io.leasefs.chunkserver.pipeline.WriteStatistics;
 import io.leasefs.chunkserver.read.ReadService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
@@ -27,6 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +52,9 @@ public final class ChunkServer {
     private final ChunkServerSettings settings;
     private final GrantSigner grantSigner;
     private final VolumeSet volumes;
+    private @Nullable Services services;
+
+    private record Services(PipelineService pipelines, ReadService reads, ReportService reports) {}
 
     /** @param readLoops not empty; may include {@code loop} */
     public ChunkServer(
@@ -102,6 +109,22 @@ public final class ChunkServer {
         return volumes.loadVolumes(config.clusterId()).thenApply(this::createServices);
     }
 
+    /** Valid once the services have started. Must be called on the loop. */
+    WriteStatistics getWriteStatistics() {
+        return requireNonNull(services).pipelines().getStatistics();
+    }
+
+    /** Valid once the services have started. Must be called on the loop. */
+    ChunkServerStatistics collectStatistics() {
+        ReportService reports = requireNonNull(services).reports();
+        return new ChunkServerStatistics(
+                reports.describeUsage(),
+                reports.countFullReports(),
+                getWriteStatistics().getWrittenBytes(),
+                services.reads().getSentBytes(),
+                getWriteStatistics().getFailedStreamCount());
+    }
+
     private ReportService createServices(List<StoredReplica> inventory) {
         ServerEndpoint endpoint = ServerEndpoint.newBuilder()
                 .setStorageId(getStorageId())
@@ -115,7 +138,8 @@ public final class ChunkServer {
         var pipelineService = new PipelineService(
                 loop, network, endpoint, table, replicaManager, grants, settings.writeBufferBytes());
         network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
-        new ReadService(loop, grants, volumes, table, replicaManager).listen(network, readLoops);
+        var readService = new ReadService(loop, grants, volumes, table, replicaManager);
+        readService.listen(network, readLoops);
 
         var copier = new ReplicaCopier(
                 loop, network, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond());
@@ -135,7 +159,7 @@ public final class ChunkServer {
                 .build();
         var commandProcessor =
                 new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService, grants);
-        return new ReportService(
+        var reportService = new ReportService(
                 loop,
                 network,
                 identity,
@@ -144,5 +168,7 @@ public final class ChunkServer {
                 pipelineService,
                 commandProcessor,
                 settings.sliceReplicaCount());
+        services = new Services(pipelineService, readService, reportService);
+        return reportService;
     }
 }

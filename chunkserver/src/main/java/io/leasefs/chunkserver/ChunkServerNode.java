@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DirectoryLock;
@@ -24,6 +26,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +44,9 @@ public final class ChunkServerNode implements AutoCloseable {
 
     private final Closer resources = Closer.create();
     private volatile boolean isClosing;
-    private long storageId;
+    private @Nullable RunningServer runningServer;
+
+    private record RunningServer(ChunkServer server, EventLoop loop) {}
 
     private ChunkServerNode() {}
 
@@ -78,7 +84,18 @@ public final class ChunkServerNode implements AutoCloseable {
     }
 
     public long getStorageId() {
-        return storageId;
+        return requireNonNull(runningServer).server().getStorageId();
+    }
+
+    public CompletableFuture<ChunkServerStatistics> fetchStatistics() {
+        RunningServer running = requireNonNull(runningServer);
+        return CompletableFuture.supplyAsync(running.server()::collectStatistics, running.loop());
+    }
+
+    /** Calls {@code observer} on the server's loop with the nanoseconds that each flush took at its pipeline's head. */
+    public void observeFlushes(LongConsumer observer) {
+        RunningServer running = requireNonNull(runningServer);
+        running.loop().execute(() -> running.server().getWriteStatistics().observeFlushes(observer));
     }
 
     /** Stops the server. It has nothing to flush, because it acknowledges only what is durable. */
@@ -128,7 +145,7 @@ public final class ChunkServerNode implements AutoCloseable {
         } catch (CompletionException e) {
             throw DiskTasks.unwrapIoException(e);
         }
-        storageId = server.getStorageId();
+        runningServer = new RunningServer(server, loop);
         network.bindDataPlane(listener.listenAddress());
         loop.execute(() -> reportService.start(config.metadataAddresses()));
     }

@@ -321,6 +321,18 @@ public final class AsyncClient {
         });
     }
 
+    /** Completes once a leader has answered. It needs no token, and cancelling it ends the retries. */
+    public CompletableFuture<?> pingLeader() {
+        return metadata.callLeader(MetadataRequest.newBuilder().setPing(Empty.getDefaultInstance()));
+    }
+
+    /** Completes once every event loop of this client has run a task. */
+    public CompletableFuture<Void> pingEventLoops() {
+        return CompletableFuture.allOf(loops.stream()
+                .map(loop -> loop.<Boolean>submit(result -> result.complete(true)))
+                .toArray(CompletableFuture[]::new));
+    }
+
     public CompletableFuture<ClusterStatus> getClusterStatus() {
         return metadata.callLeader(createStatusRequest()).thenApply(MetadataResponse::getClusterStatus);
     }

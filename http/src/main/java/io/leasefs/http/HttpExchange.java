@@ -58,10 +58,12 @@ public final class HttpExchange {
     private final Request request;
     private final Response response;
     private final EndPoint endPoint;
+    private final HttpStatistics statistics;
     private boolean isBodyRequested;
     private boolean isBodyComplete;
 
-    HttpExchange(Request request, Response response) {
+    HttpExchange(Request request, Response response, HttpStatistics statistics) {
+        this.statistics = statistics;
         this.request = request;
         this.response = response;
         this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
@@ -144,6 +146,7 @@ public final class HttpExchange {
                         "the request body is incomplete: " + chunk.getFailure().getMessage(), chunk.getFailure());
             } else {
                 isBodyComplete = chunk.isLast();
+                statistics.receivedBytes.add(chunk.remaining());
                 try {
                     consumer.consumeBytes(chunk.getByteBuffer());
                 } finally {
@@ -270,6 +273,7 @@ public final class HttpExchange {
             while (remainingBytes > 0
                     && source.readBytes(buffer.clear().limit((int) Math.min(BUFFER_BYTES, remainingBytes))) >= 0) {
                 remainingBytes -= buffer.position();
+                statistics.sentBytes.add(buffer.position());
                 Content.Sink.write(response, false, buffer.flip());
             }
         } finally {

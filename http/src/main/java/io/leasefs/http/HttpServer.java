@@ -42,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private final Server server = new Server();
+    private final HttpStatistics statistics = new HttpStatistics();
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
@@ -114,13 +115,25 @@ public final class HttpServer implements AutoCloseable {
         return httpServer;
     }
 
+    public HttpStatistics getStatistics() {
+        return statistics;
+    }
+
+    public int getMaxRequestCount() {
+        return maxRequestCount;
+    }
+
+    public int countActiveRequests() {
+        return maxRequestCount - requestPermits.availablePermits();
+    }
+
     /** Resets all connections, and waits briefly for their handlers to return. */
     @Override
     public void close() {
         connector.close();
         connector.getConnectedEndPoints().forEach(HttpExchange::resetConnection);
         if (!Uninterruptibles.tryAcquireUninterruptibly(requestPermits, maxRequestCount, CLOSE_TIMEOUT)) {
-            LOG.warn("{} stops with {} unfinished requests", name, maxRequestCount - requestPermits.availablePermits());
+            LOG.warn("{} stops with {} unfinished requests", name, countActiveRequests());
         }
         LifeCycle.stop(server);
     }
@@ -150,7 +163,7 @@ public final class HttpServer implements AutoCloseable {
         Connection connection = request.getConnectionMetaData().getConnection();
         headerDeadlines.cancelDeadline(connection);
         try {
-            var exchange = new HttpExchange(request, response);
+            var exchange = new HttpExchange(request, response, statistics);
             try {
                 runHandler(exchange);
             } catch (HttpStatusException error) {
@@ -159,12 +172,15 @@ public final class HttpServer implements AutoCloseable {
                 exchange.sendError(HttpStatusException.fromClusterError(error));
             }
             headerDeadlines.restartDeadline(connection);
+            statistics.recordRequest(response.getStatus(), true);
             callback.succeeded();
         } catch (IOException error) {
             LOG.debug("{} resets the connection of {}: {}", name, connection.getEndPoint(), error.toString());
+            statistics.recordRequest(response.getStatus(), false);
             HttpExchange.resetConnection(connection.getEndPoint());
             callback.failed(new Request.Handler.AbortException(error));
         } catch (RuntimeException error) {
+            statistics.recordRequest(HttpStatus.INTERNAL_SERVER_ERROR_500, false);
             // Jetty logs it, and responds with status 500.
             callback.failed(error);
         }

@@ -11,6 +11,8 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
+import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.overview.OverviewPager;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * The logic of one metadata server, confined to one event loop. Every member applies the log and receives chunk
  * server reports; a {@link Leader} exists only while this member leads.
  */
-public final class MetadataServer implements LogStateMachine {
+public final class MetadataServer implements LogStateMachine, ClusterSurveyor.Source {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
 
     private final EventLoop loop;
@@ -199,7 +201,13 @@ public final class MetadataServer implements LogStateMachine {
                 || request.getEdit().hasMakeDirectory();
     }
 
-    private ClusterStatus describeCluster() {
+    @Override
+    public OverviewPager startOverview() {
+        return new OverviewPager(describeCluster(), state, getStorage().findFlushTracker());
+    }
+
+    @Override
+    public ClusterStatus describeCluster() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setServer(editLog.getStatus().toBuilder()
                         .setIsLeader(leader != null)

@@ -7,6 +7,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CommittedFlushes;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.DeleteReplica;
@@ -50,6 +51,7 @@ final class EmulatedChunkServer {
     private final long capacityBytes;
     private final List<EmulatedReportConnection> connections;
     private final Set<LeaseId> activeLeases = new LinkedHashSet<>();
+    private long reportedFlushPoint = SyntheticNamespace.OPEN_FILE_LENGTH;
     private final List<ReplicaReport> unsentChanges = new ArrayList<>();
     private LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
     private LogPosition seenPosition =
@@ -230,9 +232,13 @@ final class EmulatedChunkServer {
 
     private void sendHeartbeats() {
         heartbeatTimer = loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+        CommittedFlushes.Builder flushes = CommittedFlushes.newBuilder();
+        reportedFlushPoint++;
+        activeLeases.forEach(lease -> flushes.addFileIds(lease.getFileId()).addFlushPoints(reportedFlushPoint));
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
                 .setUsage(describeUsage())
                 .addAllActiveLeases(activeLeases)
+                .setFlushes(flushes)
                 .setSealedDigest(inventory.getSealedDigest())
                 .build();
         connections.forEach(connection -> connection.sendHeartbeat(heartbeat));

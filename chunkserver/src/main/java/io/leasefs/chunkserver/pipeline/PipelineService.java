@@ -27,6 +27,7 @@ public final class PipelineService {
     final PipelinePool downstreamPool;
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
+    final WriteStatistics statistics = new WriteStatistics();
 
     /** The write and query streams of all connections. */
     int streamCount;
@@ -60,6 +61,10 @@ public final class PipelineService {
 
     public ConnectionListener<PipelineRequest> acceptConnection(Connection<PipelineResponse> connection) {
         return new PipelineSession(this, connection);
+    }
+
+    public WriteStatistics getStatistics() {
+        return statistics;
     }
 
     public int getWriteStreamCount() {

@@ -39,7 +39,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     /** Above three members with the longest host names. A stream retains its request. */
     private static final int MAX_CREATE_BYTES = 1024;
 
-    private record PendingAppend(Progress progress, int byteCount) {}
+    private record PendingAppend(Progress progress, int byteCount, long arrivalNanoTime) {}
 
     private final PipelineService service;
     private final PipelineSession session;
@@ -53,6 +53,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private Progress localProgress = Progress.getDefaultInstance();
     private Progress downstreamProgress = Progress.getDefaultInstance();
     private long pendingBytes;
+    private long committedFlushPoint;
     private long activityPeriod = -1;
     private boolean isDownstreamCreated;
     private boolean isClosed;
@@ -108,7 +109,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             }
             Progress progress = verifyPackets(packets);
             acquireResources(target, byteCount);
-            pendingAppends.add(new PendingAppend(progress, byteCount));
+            pendingAppends.add(new PendingAppend(progress, byteCount, service.loop.getNanoTime()));
             pendingBytes += byteCount;
         } catch (LeaseFsException e) {
             failLocally(e);
@@ -296,11 +297,17 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             PendingAppend append = pendingAppends.removeFirst();
             acknowledged = append.progress();
             releasedBytes += append.byteCount();
+            if (isHead() && acknowledged.getFlushPoint() > committedFlushPoint) {
+                committedFlushPoint = acknowledged.getFlushPoint();
+                service.statistics.recordFlush(
+                        create.getFileId(), committedFlushPoint, service.loop.getNanoTime() - append.arrivalNanoTime());
+            }
         }
         if (acknowledged == null) {
             return;
         }
         pendingBytes -= releasedBytes;
+        service.statistics.writtenBytes += releasedBytes;
         session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
         if (isHead()) {
             replica.setCommitted(acknowledged);
@@ -326,6 +333,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
 
     private void failStream(Failure failure) {
         if (!isClosed) {
+            service.statistics.failedStreamCount++;
             session.sendResponse(streamId, PipelineResponse.newBuilder().setFailure(failure));
             close();
         }

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
@@ -29,6 +30,7 @@ public final class ReadService {
     /** The most bytes that running reads and unsent responses hold, across all connections. */
     private static final long READ_BUFFER_BYTES = 192 << 20;
 
+    final LongAdder sentBytes = new LongAdder();
     private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
     final GrantVerifier grants;
     private final EventLoop serverLoop;
@@ -47,6 +49,10 @@ public final class ReadService {
         this.volumes = volumes;
         this.table = table;
         this.replicaManager = replicaManager;
+    }
+
+    public long getSentBytes() {
+        return sentBytes.sum();
     }
 
     /** Accepts connections, and assigns them to {@code readLoops} in rotation. */

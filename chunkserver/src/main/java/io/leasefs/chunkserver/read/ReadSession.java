@@ -121,6 +121,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         chargedCount++;
         ByteBuf cachedPackets = service.findCachedPackets(request);
         if (cachedPackets != null) {
+            service.sentBytes.add(cachedPackets.readableBytes());
             sendCachedPackets(response.setIsUnverified(true).build(), cachedPackets, chargedBytes);
             return;
         }
@@ -129,6 +130,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
                     loop,
                     service.startRead(loop, request),
                     packets -> {
+                        service.sentBytes.add(packets.readableBytes());
                         connection.send(response.build(), new ChargedBuffer(packets, chargedBytes));
                         finishRead();
                     },

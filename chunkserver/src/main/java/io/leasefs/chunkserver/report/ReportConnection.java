@@ -11,7 +11,6 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.LeaderTerm;
-import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.ReplicaChanges;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
@@ -52,7 +51,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private final SequencedSet<ChunkId> changedChunkIds = new LinkedHashSet<>();
     private final Queue<FenceResult> fenceResults = new ArrayDeque<>();
     private final Queue<ReportMessage.Builder> queuedMessages = new ArrayDeque<>();
-    private @Nullable List<LeaseId> heartbeatLeases;
+    private @Nullable ServerHeartbeat heartbeatActivity;
     private @Nullable LeaderTerm acknowledgedTerm;
     private @Nullable ChunkId lastSlicedChunkId;
     private int maxChangedCount = MAX_QUEUED_COUNT;
@@ -70,6 +69,10 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         this.closeHandler = closeHandler;
         this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
         sendMessage(ReportMessage.newBuilder().setHello(service.describeServer()));
+    }
+
+    boolean isLastSliceSent() {
+        return isLastSliceSent;
     }
 
     boolean hasReceived() {
@@ -98,12 +101,12 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     }
 
     /** Replaces a heartbeat that is still queued. */
-    void queueHeartbeat(List<LeaseId> activeLeases) {
+    void queueHeartbeat(ServerHeartbeat activity) {
         if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
             close("it left " + MAX_UNANSWERED_HEARTBEAT_COUNT + " heartbeats unanswered");
             return;
         }
-        heartbeatLeases = activeLeases;
+        heartbeatActivity = activity;
         sendQueued();
     }
 
@@ -177,8 +180,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
                 sendMessage(queuedMessages.remove());
             } else if (!fenceResults.isEmpty()) {
                 sendFenceResults();
-            } else if (heartbeatLeases != null) {
-                sendHeartbeat(heartbeatLeases);
+            } else if (heartbeatActivity != null) {
+                sendHeartbeat(heartbeatActivity);
             } else if (pulledSliceCount > 0 && !isLastSliceSent) {
                 sendSlice();
             } else {
@@ -203,12 +206,12 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         sendMessage(ReportMessage.newBuilder().setFenceResults(results));
     }
 
-    private void sendHeartbeat(List<LeaseId> activeLeases) {
-        heartbeatLeases = null;
+    private void sendHeartbeat(ServerHeartbeat activity) {
+        heartbeatActivity = null;
         sendMessage(ReportMessage.newBuilder()
                 .setHeartbeat(ServerHeartbeat.newBuilder()
                         .setUsage(service.describeUsage())
-                        .addAllActiveLeases(activeLeases)
+                        .mergeFrom(activity)
                         .setSealedDigest(table.getSealedDigest())));
     }
 

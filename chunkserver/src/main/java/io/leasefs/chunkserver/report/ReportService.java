@@ -7,8 +7,8 @@ import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
-import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.time.Duration;
@@ -92,7 +92,14 @@ public final class ReportService {
         return identity.toBuilder().setUsage(describeUsage()).build();
     }
 
-    ServerUsage describeUsage() {
+    /** Counts the connected metadata servers to which the last slice has been sent. */
+    public long countFullReports() {
+        return peersByAddress.values().stream()
+                .filter(peer -> peer.connection != null && peer.connection.isLastSliceSent())
+                .count();
+    }
+
+    public ServerUsage describeUsage() {
         return volumes.describeUsage()
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .setReplicaCount(table.getReplicaCount())
@@ -102,8 +109,11 @@ public final class ReportService {
 
     private void sendHeartbeats() {
         loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
-        List<LeaseId> activeLeases = pipelineService.drainActiveLeases();
-        forEachConnection(connection -> connection.queueHeartbeat(activeLeases));
+        ServerHeartbeat activity = ServerHeartbeat.newBuilder()
+                .addAllActiveLeases(pipelineService.drainActiveLeases())
+                .setFlushes(pipelineService.getStatistics().drainFlushes())
+                .build();
+        forEachConnection(connection -> connection.queueHeartbeat(activity));
     }
 
     private void forEachConnection(Consumer<ReportConnection> action) {

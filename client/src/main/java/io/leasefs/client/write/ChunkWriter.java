@@ -351,6 +351,8 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         } else if (lastProblem != null
                 && lastProblem.getCode() == ErrorCode.NO_SPACE
                 && activeChunk == null
+                // Only the leader, whose refusal names no server, knows whether the trash can give up space.
+                && lastProblem.getSuspectStorageId() == 0
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
             fail(LeaseFsException.fromFailure(lastProblem));
         } else {

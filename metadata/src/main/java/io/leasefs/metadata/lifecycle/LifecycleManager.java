@@ -1,5 +1,6 @@
 package io.leasefs.metadata.lifecycle;
 
+import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.TrashSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
@@ -9,6 +10,7 @@ import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
 import io.leasefs.metadata.namespace.TreeMeasurement;
 import io.leasefs.metadata.report.Alerts;
+import io.leasefs.metadata.storage.ClusterSpace;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.InodeIds;
@@ -23,7 +25,7 @@ import io.leasefs.protocol.wire.TrashPage;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's duties for retention and the trash. Each runs in bounded steps, with at most one edit in flight. */
@@ -48,17 +50,20 @@ public final class LifecycleManager {
     public LifecycleManager(
             LeaderContext context,
             MetadataState state,
-            TrashSettings settings,
+            MetadataSettings settings,
             ExpiryClock clock,
-            LongSupplier shortageBytesSupplier) {
+            Supplier<@Nullable ClusterSpace> spaceSupplier) {
         this.context = context;
         this.state = state;
         this.namespace = state.getNamespace();
         this.retention = state.getRetention();
-        this.settings = settings;
+        this.settings = settings.trash();
         this.clock = clock;
         scanner = new RetentionScanner(namespace);
-        purger = new TrashPurger(namespace.getTrash(), settings, shortageBytesSupplier);
+        purger = new TrashPurger(
+                namespace.getTrash(),
+                settings.trash(),
+                new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()));
     }
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */
@@ -68,6 +73,13 @@ public final class LifecycleManager {
             expireFiles();
         }
         measureEntry();
+    }
+
+    /** Returns whether a full cluster is about to get space from the trash. */
+    public boolean canFreeSpace() {
+        return purger.isSpaceReturning(clock.getMillis())
+                || (!namespace.getTrash().getEntries().isEmpty()
+                        && !state.getMaintenance().getIsExpirySuspended());
     }
 
     public TrashPage listTrash(ListTrash request) throws LeaseFsException {

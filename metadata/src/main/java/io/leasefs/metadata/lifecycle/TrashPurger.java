@@ -10,7 +10,6 @@ import io.leasefs.protocol.wire.TrashStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,21 +23,25 @@ final class TrashPurger {
     /** The time for chunk servers to delete evicted replicas and report their space. */
     private static final long EVICTION_INTERVAL_MILLIS = 3000;
 
+    /** For this long after an eviction, writers wait for its space instead of failing. */
+    private static final long SPACE_RETURN_MILLIS = 20_000;
+
     private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
     private static final long WARNING_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
     private final TrashIndex trash;
     private final TrashSettings settings;
-    private final LongSupplier shortageBytesSupplier;
+    private final ShortageEstimator estimator;
     private long shortageBytes;
     private long nextSpaceCheckMillis;
+    private long spaceReturnEndMillis;
     private long evictedEntryCount;
     private long nextWarningMillis;
 
-    TrashPurger(TrashIndex trash, TrashSettings settings, LongSupplier shortageBytesSupplier) {
+    TrashPurger(TrashIndex trash, TrashSettings settings, ShortageEstimator estimator) {
         this.trash = trash;
         this.settings = settings;
-        this.shortageBytesSupplier = shortageBytesSupplier;
+        this.estimator = estimator;
     }
 
     /** The entries of the previous call must have been purged, or their edit must have failed. */
@@ -48,7 +51,10 @@ final class TrashPurger {
             return List.of();
         }
         if (clockMillis >= nextSpaceCheckMillis) {
-            shortageBytes = shortageBytesSupplier.getAsLong();
+            shortageBytes = estimator.estimateShortageBytes(clockMillis);
+            if (shortageBytes > 0) {
+                spaceReturnEndMillis = clockMillis + SPACE_RETURN_MILLIS;
+            }
             nextSpaceCheckMillis =
                     clockMillis + (shortageBytes > 0 ? EVICTION_INTERVAL_MILLIS : SPACE_CHECK_INTERVAL_MILLIS);
         }
@@ -72,6 +78,10 @@ final class TrashPurger {
                     : Math.max(0, shortageBytes - entry.size().getByteCount());
         }
         return entryIds;
+    }
+
+    boolean isSpaceReturning(long clockMillis) {
+        return clockMillis < spaceReturnEndMillis;
     }
 
     void describeTrash(ClusterStatus.Builder status) {

@@ -115,7 +115,12 @@ public final class RecoveryManager {
     }
 
     public void describeRecoveries(ClusterStatus.Builder status) {
-        status.getStorageBuilder().setRecoveringFileCount(recoveries.size()).setStartedRecoveryCount(startedCount);
+        status.getStorageBuilder()
+                .setRecoveringFileCount(recoveries.size())
+                .setStartedRecoveryCount(startedCount)
+                .setStuckRecoveryCount(recoveries.values().stream()
+                        .filter(FileRecovery::isWaiting)
+                        .count());
         Namespace namespace = scope.state().getNamespace();
         recoveries.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().isWaiting())

@@ -172,6 +172,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                         .sum();
         status.getStorageBuilder()
                 .setMissingChunkCount(missingCount)
+                .setSingleReplicaChunkCount(queue.countChunks(1))
                 .setUnderReplicatedChunkCount(queue.countChunks(1) + queue.countChunks(2))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
                 .setUnknownReplicaCount(unknownCount)
@@ -182,7 +183,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                             "chunks_missing",
                             missingCount + " chunks have no current replica, among them chunks of "
                                     + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
-                            "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm` gives one up."));
+                            "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm --permanent` or `leasefs trash empty` gives one up."));
         }
         if (unknownCount > 0) {
             status.addAlerts(

@@ -54,7 +54,7 @@ public final class Leader implements LeaderContext {
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
-        lifecycle = new LifecycleManager(this, state, settings.trash(), expiryClock, storage::computeShortageBytes);
+        lifecycle = new LifecycleManager(this, state, settings, expiryClock, storage::measureSpace);
         requestHandler =
                 new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
     }

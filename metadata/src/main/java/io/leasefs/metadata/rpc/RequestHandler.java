@@ -10,12 +10,14 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Pipeline;
 import java.util.function.Consumer;
 
 /**
@@ -113,7 +115,7 @@ final class RequestHandler {
     private void allocatePipeline(AllocatePipeline request, Consumer<MetadataResponse> callback) {
         Read allocation = response -> {
             state.getFileEditor().getLeasedFile(request.getLease());
-            return response.setPipeline(storage.allocatePipeline(request));
+            return response.setPipeline(choosePipeline(request));
         };
         try {
             callback.accept(
@@ -121,6 +123,18 @@ final class RequestHandler {
         } catch (LeaseFsException _) {
             // A refusal can end the stream, so it must not rest on a stale state.
             answerRead(callback, allocation);
+        }
+    }
+
+    /** A writer retries after UNAVAILABLE and fails after NO_SPACE, which deleted files must not cause. */
+    private Pipeline choosePipeline(AllocatePipeline request) throws LeaseFsException {
+        try {
+            return storage.allocatePipeline(request);
+        } catch (NoSpaceException error) {
+            throw lifecycle.canFreeSpace()
+                    ? LeaseFsException.create(
+                            ErrorCode.UNAVAILABLE, "%s, and the trash has not yet given up space", error.getMessage())
+                    : error;
         }
     }
 

@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.repair.RepairManager;
@@ -20,6 +21,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.CommittedFlushes;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResults;
@@ -45,6 +47,7 @@ final class StorageLeader implements ReportListener {
     private final CopyScheduler copies;
     private final RepairManager repair;
     private final RecoveryManager recoveries;
+    private final FlushTracker flushTracker;
     private final MetadataLossGuard lossGuard;
     private final RestoreMonitor restoreMonitor;
     private final AdminCommands adminCommands;
@@ -80,6 +83,7 @@ final class StorageLeader implements ReportListener {
         copies = new CopyScheduler(scope);
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
+        flushTracker = new FlushTracker(loop, state);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
         chunkSizeBytes = settings.chunkSizeBytes();
@@ -95,6 +99,10 @@ final class StorageLeader implements ReportListener {
 
     LeaderContext getContext() {
         return context;
+    }
+
+    FlushTracker getFlushTracker() {
+        return flushTracker;
     }
 
     int getGeneration() {
@@ -134,6 +142,7 @@ final class StorageLeader implements ReportListener {
     }
 
     void onFileChanged(FileInode before, @Nullable FileInode after) {
+        flushTracker.onFileChanged(before.id(), after);
         recoveries.onFileChanged(before.id(), after);
         if (after == null) {
             repair.onDeletedFileFound(before.id());
@@ -246,6 +255,11 @@ final class StorageLeader implements ReportListener {
     @Override
     public void onLeaseActive(LeaseId lease) {
         context.renewLease(lease.getFileId(), lease.getEpoch());
+    }
+
+    @Override
+    public void onFlushesCommitted(CommittedFlushes flushes) {
+        flushTracker.recordFlushes(flushes);
     }
 
     @Override

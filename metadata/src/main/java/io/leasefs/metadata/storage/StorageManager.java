@@ -6,6 +6,7 @@ import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateListener;
+import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.PacedWork;
@@ -150,9 +151,9 @@ public final class StorageManager {
         return locationReader.getLocations(file, chunkIndex);
     }
 
-    /** Returns the file bytes that the trash should give up, or 0 unless the cluster is nearly full. */
-    public long computeShortageBytes() {
-        return SpaceShortage.computeShortageBytes(state.getChunkServers(), directory, settings.chunkSizeBytes());
+    /** Returns null while a chunk server has not reported. */
+    public @Nullable ClusterSpace measureSpace() {
+        return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
     }
 
     public FileHealth computeHealth(FileInode file) {
@@ -185,6 +186,11 @@ public final class StorageManager {
     /** Sets {@code storage} and adds {@code alerts}. Only a leader calls it. */
     public void describeStorage(ClusterStatus.Builder status) {
         requireNonNull(leader).describeStorage(status);
+    }
+
+    /** Returns null unless this server leads. */
+    public @Nullable FlushTracker findFlushTracker() {
+        return leader == null ? null : leader.getFlushTracker();
     }
 
     private void runTick() {

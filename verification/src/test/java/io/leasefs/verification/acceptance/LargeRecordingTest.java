@@ -47,7 +47,7 @@ class LargeRecordingTest {
                         .toByteArray())
                 .isEqualTo(content.generateBytes(LENGTH - 4096, 4096));
 
-        cluster.commands().runCommand("rm", "/large").assertSuccess();
+        cluster.commands().runCommand("rm", "--permanent", "/large").assertSuccess();
         waitUntil(
                 "the replicas are deleted",
                 () -> cluster.client().getClusterStatus().getStorage().getServersList().stream()

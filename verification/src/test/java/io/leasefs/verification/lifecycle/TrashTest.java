@@ -146,26 +146,27 @@ final class TrashTest extends LifecycleFixture {
                 .isOne();
     }
 
-    @Test
-    void givesUpOldestEntriesSoThatARecordingContinues() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void givesUpOldestEntriesSoThatARecordingContinues(int flushIntervalMillis) throws IOException {
         limitDiskCapacity(cluster.getChunkServers(), 32 << 20);
-        for (int index = 10; index < 50; index++) {
+        for (int index = 10; index < 40; index++) {
             client.writeFile("/old/" + index, cluster.generateBytes(1 << 20));
             deletePath("/old/" + index);
             cluster.runFor(Duration.ofSeconds(1));
         }
-        assertThat(listTrash("/")).hasSize(40);
+        assertThat(listTrash("/")).hasSize(30);
 
         SimulatedClient.BlockingWriter writer = client.createFile("/live");
         for (int index = 0; index < 450; index++) {
             writer.writeAndFlush(cluster.generateBytes(64 << 10));
-            cluster.runFor(Duration.ofMillis(400));
+            cluster.runFor(Duration.ofMillis(flushIntervalMillis));
         }
 
         assertThat(listTrash("/"))
                 .extracting(TrashEntryStatus::getPath)
                 .doesNotContain("/old/10")
-                .contains("/old/49");
+                .contains("/old/39");
     }
 
     @Test

@@ -69,7 +69,7 @@ class RetriedRequestTest extends ScenarioFixture {
     void retriedDeleteSucceedsOnce() throws IOException {
         writeFile(PATH, 1000);
 
-        retryAtReplayingSuccessor(() -> client.getAsyncClient().deletePath(PATH, false));
+        retryAtReplayingSuccessor(() -> client.getAsyncClient().deletePathPermanently(PATH, false));
 
         assertThat(cluster.listFiles()).isEmpty();
     }

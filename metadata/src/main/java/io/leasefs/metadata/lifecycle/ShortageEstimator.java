@@ -1,0 +1,58 @@
+package io.leasefs.metadata.lifecycle;
+
+import io.leasefs.metadata.storage.ClusterSpace;
+import io.leasefs.protocol.Protocols;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how much space the trash must give up, early enough for it to return before recordings need it. */
+final class ShortageEstimator {
+    private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
+    private static final double MIN_HEADROOM_FRACTION = 0.01;
+    private static final double MAX_HEADROOM_FRACTION = 0.1;
+
+    /** The headroom lasts this long at the recent rate of consumption. A peak of that rate decays in the same time. */
+    private static final double HEADROOM_MILLIS = 30_000;
+
+    private final Supplier<@Nullable ClusterSpace> spaceSupplier;
+    private final long chunkSizeBytes;
+    private @Nullable ClusterSpace previousSpace;
+    private long previousClockMillis;
+    private double consumedBytesPerMilli;
+
+    ShortageEstimator(Supplier<@Nullable ClusterSpace> spaceSupplier, long chunkSizeBytes) {
+        this.spaceSupplier = spaceSupplier;
+        this.chunkSizeBytes = chunkSizeBytes;
+    }
+
+    /** Returns the file bytes to purge, or 0 unless the cluster is nearly full. {@code clockMillis} must rise. */
+    long estimateShortageBytes(long clockMillis) {
+        ClusterSpace space = spaceSupplier.get();
+        if (space == null || space.serverCount() < Protocols.REPLICA_COUNT) {
+            return 0;
+        }
+        updateConsumptionRate(space, clockMillis);
+        double minHeadroomBytes = (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * space.serverCount());
+        double headroomBytes = Math.max(
+                Math.max(minHeadroomBytes, space.capacityBytes() * MIN_HEADROOM_FRACTION),
+                Math.min(consumedBytesPerMilli * HEADROOM_MILLIS, space.capacityBytes() * MAX_HEADROOM_FRACTION));
+        if (space.availableBytes() >= headroomBytes && space.writableServerCount() >= Protocols.REPLICA_COUNT) {
+            return 0;
+        }
+        // Space returns late, so a round that purged the whole deficit would be repeated needlessly.
+        return (long) (Math.max(minHeadroomBytes, Math.min(headroomBytes, consumedBytesPerMilli * HEADROOM_MILLIS / 3))
+                / Protocols.REPLICA_COUNT);
+    }
+
+    private void updateConsumptionRate(ClusterSpace space, long clockMillis) {
+        // The space of a lost server or disk is not consumption.
+        if (previousSpace != null && space.capacityBytes() >= previousSpace.capacityBytes()) {
+            double elapsedMillis = (double) (clockMillis - previousClockMillis);
+            consumedBytesPerMilli = Math.max(
+                    (previousSpace.availableBytes() - space.availableBytes()) / elapsedMillis,
+                    consumedBytesPerMilli * StrictMath.exp(-elapsedMillis / HEADROOM_MILLIS));
+        }
+        previousSpace = space;
+        previousClockMillis = clockMillis;
+    }
+}
