@@ -15,11 +15,16 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Packs one term's edits into log entries and routes each response to its proposer. Few entries are in flight at
- * once, so the batch size grows with the load and an idle leader adds no delay.
+ * Packs one term's edits into log entries and routes each response to its proposer. An idle leader adds no delay.
+ * A busy one appends an entry per millisecond, so an edit does not wait for the round trips of earlier entries.
  */
 public final class EditBatcher {
-    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 12;
+
+    /** With this many entries in flight, the next one follows only after {@link #ENTRY_INTERVAL_NANOS}. */
+    private static final int MAX_UNPACED_ENTRIES = 2;
+
+    private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
     private static final int MAX_ENTRY_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
@@ -34,6 +39,7 @@ public final class EditBatcher {
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
     private int queuedBytes;
     private long nextSequenceNumber;
+    private long lastAppendNanoTime;
     private boolean isAppendScheduled;
     private boolean isClosed;
 
@@ -83,12 +89,23 @@ public final class EditBatcher {
     private void scheduleAppend() {
         if (!isAppendScheduled && canAppend()) {
             isAppendScheduled = true;
-            loop.execute(() -> {
-                isAppendScheduled = false;
-                while (canAppend()) {
-                    appendEntry();
-                }
-            });
+            long delayNanos = entriesInFlight.size() < MAX_UNPACED_ENTRIES
+                    ? 0
+                    : lastAppendNanoTime + ENTRY_INTERVAL_NANOS - loop.getNanoTime();
+            if (delayNanos > 0) {
+                loop.schedule(delayNanos, this::runScheduledAppend);
+            } else {
+                loop.execute(this::runScheduledAppend);
+            }
+        }
+    }
+
+    private void runScheduledAppend() {
+        isAppendScheduled = false;
+        if (canAppend()) {
+            lastAppendNanoTime = loop.getNanoTime();
+            appendEntry();
+            scheduleAppend();
         }
     }
 

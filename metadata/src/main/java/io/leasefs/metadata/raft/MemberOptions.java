@@ -48,7 +48,7 @@ final class MemberOptions extends NodeOptions {
         options.setEnableLogEntryChecksum(false);
         options.setMaxByteCountPerRpc(1 << 20);
         options.setReplicatorPipeline(false);
-        options.setMaxReplicatorInflightMsgs(1);
+        options.setMaxReplicatorInflightMsgs(PeerChannel.MAX_PIPELINED_APPEND_COUNT);
         options.setDisruptorBufferSize(4096);
         return options;
     }

@@ -30,6 +30,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,18 +42,15 @@ final class MemberService implements AutoCloseable {
 
     // The node's lock can be held across a sync, so no request runs on a network thread.
     private final ExecutorService consensusExecutor;
+    // One thread, so that pipelined appends reach the log in the order of their arrival.
+    private final ExecutorService appendExecutor;
     // An image installation holds its thread until the download ends.
     private final ExecutorService imageExecutor;
     private volatile @Nullable RaftMember member;
 
     MemberService(MemberContext context) {
-        consensusExecutor = new ThreadPoolExecutor(
-                2,
-                2,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(QUEUE_CAPACITY),
-                context.createThreadFactory("raft-request"));
+        consensusExecutor = createBoundedExecutor(2, context.createThreadFactory("raft-request"));
+        appendExecutor = createBoundedExecutor(1, context.createThreadFactory("raft-append"));
         imageExecutor = new ThreadPoolExecutor(
                 0,
                 16,
@@ -60,6 +58,11 @@ final class MemberService implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new SynchronousQueue<>(),
                 context.createThreadFactory("raft-image-request"));
+    }
+
+    private static ExecutorService createBoundedExecutor(int threadCount, ThreadFactory threadFactory) {
+        return new ThreadPoolExecutor(
+                threadCount, threadCount, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(QUEUE_CAPACITY), threadFactory);
     }
 
     /** Starts to accept requests, which are refused while the member loads its state. */
@@ -77,6 +80,7 @@ final class MemberService implements AutoCloseable {
     public void close() {
         member = null;
         consensusExecutor.shutdown();
+        appendExecutor.shutdown();
         imageExecutor.shutdown();
     }
 
@@ -94,11 +98,18 @@ final class MemberService implements AutoCloseable {
         var reply = new RpcRequestClosure(new ReplyContext(observer, target.getRestartTracker()));
         try {
             Message request = MemberMessages.decodeMessage(message);
-            boolean isImageTransfer = request instanceof InstallSnapshotRequest || request instanceof GetFileRequest;
-            (isImageTransfer ? imageExecutor : consensusExecutor).execute(() -> serveRequest(target, request, reply));
+            selectExecutor(request).execute(() -> serveRequest(target, request, reply));
         } catch (IOException | RejectedExecutionException e) {
             reply.run(new Status(RaftError.EREQUEST, "%s", e.getMessage()));
         }
+    }
+
+    private ExecutorService selectExecutor(Message request) {
+        return switch (request) {
+            case InstallSnapshotRequest _, GetFileRequest _ -> imageExecutor;
+            case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> appendExecutor;
+            default -> consensusExecutor;
+        };
     }
 
     private static void serveRequest(RaftMember member, Message request, RpcRequestClosure reply) {

@@ -17,7 +17,12 @@ import java.util.function.Supplier;
 
 /** Requests to one other member, each a unary gRPC call. Any thread may send. */
 final class PeerChannel {
-    private static final int MAX_QUEUED_APPEND_COUNT = 16;
+    static final int MAX_PIPELINED_APPEND_COUNT = 10;
+
+    /** JRaft forgets its outstanding appends after a failure, and sends new ones. */
+    private static final int MAX_QUEUED_APPEND_COUNT = 3 * MAX_PIPELINED_APPEND_COUNT;
+
+    private static final int MAX_SINGLE_FRAME_BYTES = 16_000;
     private static final int MAX_OUTSTANDING_HEARTBEAT_COUNT = 128;
     // Every read barrier sends a heartbeat, and every call to a dead member is a connection attempt.
     private static final long HEARTBEAT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -27,8 +32,8 @@ final class PeerChannel {
     private final Semaphore heartbeatPermits = new Semaphore(MAX_OUTSTANDING_HEARTBEAT_COUNT);
     private final Semaphore appendPermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
     private volatile long lastFailureNanos = System.nanoTime() - HEARTBEAT_BACKOFF_NANOS;
-    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
-    private long lastAppendTerm;
+    private CompletableFuture<?> awaitedAppend = CompletableFuture.completedFuture(null);
+    private long awaitedAppendTerm;
 
     PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
         this.restartTracker = restartTracker;
@@ -54,16 +59,19 @@ final class PeerChannel {
     }
 
     /**
-     * Starts the call when the previous append of the term has succeeded, and fails with it otherwise. JRaft sends
-     * several appends at once, concurrent calls reorder them, and the follower rejects one that comes early.
+     * Starts the appends of a term in order, each once the large ones before it have succeeded. HTTP/2 interleaves the frames of
+     * concurrent calls, so an append would overtake one of several frames, and the follower rejects one that comes early.
      */
     private synchronized CompletableFuture<PeerResponse> enqueueAppend(
             long term, MemberMessage message, long timeoutMillis) {
-        CompletableFuture<PeerResponse> response = lastAppend.isDone() || term != lastAppendTerm
-                ? startCall(message, timeoutMillis)
-                : lastAppend.thenCompose(_ -> startCall(message, timeoutMillis));
-        lastAppend = response;
-        lastAppendTerm = term;
+        if (awaitedAppend.isDone() || term != awaitedAppendTerm) {
+            awaitedAppend = CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<CompletableFuture<PeerResponse>> start =
+                awaitedAppend.thenApply(_ -> startCall(message, timeoutMillis));
+        CompletableFuture<PeerResponse> response = start.thenCompose(call -> call);
+        awaitedAppend = message.getSerializedSize() > MAX_SINGLE_FRAME_BYTES ? response : start;
+        awaitedAppendTerm = term;
         return response;
     }
 
