@@ -11,6 +11,7 @@ import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
@@ -80,9 +81,11 @@ final class ControlPlane implements AutoCloseable {
         var authenticator = new PeerAuthenticator(security, unauthenticatedSockets, acceptors);
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(MessageBatches.SERVICE_NAME);
         for (Acceptor<?, ?> acceptor : acceptors) {
+            ServerCallHandler<byte[], byte[]> handler =
+                    (call, headers) -> ControlServerConnection.acceptCall(acceptor, call, authenticator);
             service.addMethod(
                     MessageBatches.createMethod(acceptor.protocol().name()),
-                    (call, headers) -> ControlServerConnection.acceptCall(acceptor, call, authenticator));
+                    acceptor.protocol().admitsClients() ? new ClientConnectionLimit(handler) : handler);
         }
         SslContext tlsContext = security.getServerContext();
         var credentials = tlsContext == null
