@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,16 @@ import org.jspecify.annotations.Nullable;
 abstract class ControlConnection<S extends Message, R extends Message> extends SocketConnection<S, R> {
     static final int WINDOW_BATCH_COUNT = 8;
 
-    private final Queue<List<R>> receivedBatches = new ConcurrentLinkedQueue<>();
+    /** Up to this many queued bytes do not count against the window, so gRPC's thread need not be woken to reopen it. */
+    private static final int MAX_UNCOUNTED_BYTES = 32 << 10;
+
+    private static final int BATCH_OVERHEAD_BYTES = 64;
+
+    /** {@code uncountedBytes} is 0 if the batch counts against the window. */
+    private record ReceivedBatch<M>(List<M> messages, int uncountedBytes) {}
+
+    private final AtomicInteger uncountedBytes = new AtomicInteger();
+    private final Queue<ReceivedBatch<R>> receivedBatches = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDeliveryScheduled = new AtomicBoolean();
     private final AtomicReference<@Nullable Failure> closeCause = new AtomicReference<>();
     private final List<S> pendingMessages = new ArrayList<>();
@@ -89,8 +99,16 @@ abstract class ControlConnection<S extends Message, R extends Message> extends S
             return;
         }
         try {
-            receivedBatches.add(MessageBatches.decodeBatch(batch, parser));
+            int chargedBytes = batch.length + BATCH_OVERHEAD_BYTES;
+            boolean isCounted = uncountedBytes.get() + chargedBytes > MAX_UNCOUNTED_BYTES;
+            var receivedBatch =
+                    new ReceivedBatch<>(MessageBatches.decodeBatch(batch, parser), isCounted ? 0 : chargedBytes);
+            uncountedBytes.addAndGet(receivedBatch.uncountedBytes());
+            receivedBatches.add(receivedBatch);
             scheduleDelivery();
+            if (!isCounted) {
+                requestBatches(1);
+            }
         } catch (IOException error) {
             receiveClose(ErrorCode.UNAVAILABLE, "received a malformed message: " + error.getMessage());
         }
@@ -138,13 +156,14 @@ abstract class ControlConnection<S extends Message, R extends Message> extends S
 
     private boolean hasUndeliveredMessage() {
         while (!undeliveredMessages.hasNext()) {
-            List<R> batch = receivedBatches.poll();
+            ReceivedBatch<R> batch = receivedBatches.poll();
             if (batch == null) {
                 undeliveredMessages = Collections.emptyIterator();
                 return false;
             }
-            undeliveredMessages = batch.iterator();
-            consumedBatchCount++;
+            undeliveredMessages = batch.messages().iterator();
+            uncountedBytes.addAndGet(-batch.uncountedBytes());
+            consumedBatchCount += batch.uncountedBytes() == 0 ? 1 : 0;
         }
         return true;
     }

@@ -5,12 +5,14 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.leasefs.protocol.Protocols;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +73,22 @@ final class MessageBatches implements MethodDescriptor.Marshaller<byte[]> {
 
     @Override
     public InputStream stream(byte[] batch) {
-        return new ByteArrayInputStream(batch);
+        return new BatchStream(batch);
+    }
+
+    /** gRPC would copy any other stream through a new buffer of 8 KiB, however short the batch is. */
+    private static final class BatchStream extends ByteArrayInputStream implements Drainable {
+        BatchStream(byte[] batch) {
+            super(batch);
+        }
+
+        @Override
+        public int drainTo(OutputStream target) throws IOException {
+            int byteCount = count - pos;
+            target.write(buf, pos, byteCount);
+            pos = count;
+            return byteCount;
+        }
     }
 
     @Override
