@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The open sessions, each with the responses to the edits that its client may still retry. */
 public final class SessionTable {
-    private final Long2ObjectAVLTreeMap<Session> sessions = new Long2ObjectAVLTreeMap<>();
+    /** In id order, in which sessions are opened and stored. */
+    private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
 
     SessionTable() {}
 

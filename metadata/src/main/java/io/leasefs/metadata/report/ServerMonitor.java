@@ -32,6 +32,9 @@ public final class ServerMonitor {
     /** The longest time after which a server counts as absent, and for which a hold outlasts its cause. */
     private static final long MAX_ABSENCE_THRESHOLD_NANOS = 5_000_000_000L;
 
+    /** A check visits every server and delays edits meanwhile, so a large cluster is checked less often. */
+    private static final long CHECK_INTERVAL_NANOS_PER_SERVER = 300_000;
+
     private final LeaderScope scope;
     private final ChunkServerTable registrations;
     private final long deadTimeoutNanos;
@@ -41,6 +44,7 @@ public final class ServerMonitor {
     private final Set<String> namesWithPendingEdit = new HashSet<>();
     private final List<String> duplicateNames = new ArrayList<>();
     private final List<ChunkServerRecord> absentServers = new ArrayList<>();
+    private long nextCheckNanos;
     private long holdEndNanos;
     private boolean isViewComplete;
 
@@ -64,6 +68,10 @@ public final class ServerMonitor {
     }
 
     public void checkServers() {
+        if (isViewComplete && scope.getNanos() < nextCheckNanos) {
+            return;
+        }
+        nextCheckNanos = scope.getNanos() + registrations.getServers().size() * CHECK_INTERVAL_NANOS_PER_SERVER;
         duplicateNames.clear();
         scope.directory().getServers().forEach(this::registerServer);
 
