@@ -53,8 +53,8 @@ class MetadataBenchmarksTest {
 
     @Test
     void keepsLiveLeasesThroughAPauseAndRecoversDeadOnesThroughAFailover() throws Exception {
-        JsonNode report =
-                runBenchmark("leases --writers 30 --idle-sessions 30 --edit-rate 50 --warm-up 0s --duration 8s"
+        JsonNode report = runBenchmark(
+                "leases --writers 30 --idle-sessions 30 --sessions-per-connection 3 --edit-rate 50 --warm-up 0s --duration 8s"
                         + " --fault 0s:pause-metadata-servers:6s --diverge-replicas --kill-leader-in-recovery");
 
         assertThat(report.at("/live/session_count").asInt()).isGreaterThan(60);

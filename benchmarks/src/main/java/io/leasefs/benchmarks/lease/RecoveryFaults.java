@@ -36,9 +36,11 @@ public record RecoveryFaults(@Nullable LocalCluster cluster, boolean divergesRep
     }
 
     /** Runs once a third of the files is closed. The paused server has missed the fences of those. */
-    void interruptRecovery() throws IOException {
+    void interruptRecovery(String leaderAddress) throws IOException {
         if (killsLeader) {
-            requireNonNull(cluster).waitForLeader().kill();
+            LocalCluster.killNodes(requireNonNull(cluster).getMetadataServers().stream()
+                    .filter(node -> node.getAddress().equals(leaderAddress))
+                    .toList());
         }
         if (divergesReplicas) {
             getChunkServer(1).resume();

@@ -37,12 +37,14 @@ public record RecoveryTimeline(double firstExpirySeconds, double settledSeconds,
                 longestRecoverySeconds = Math.max(longestRecoverySeconds, responseSeconds - lastIdleSeconds);
                 lastIdleSeconds = pollSeconds;
             }
-            if (!isInterrupted && 3 * openCount <= 2L * fileCount) {
+            // A moment at which files are in recovery is preferred, but a small run may have none between two polls.
+            long interruptionCount = (status.getStorage().getRecoveringFileCount() > 0 ? 2L : 1L) * fileCount / 3;
+            if (!isInterrupted && openCount <= interruptionCount) {
                 isInterrupted = true;
                 System.err.printf(
                         "%d files are open, and %d of them in recovery%n",
                         openCount, status.getStorage().getRecoveringFileCount());
-                faults.interruptRecovery();
+                faults.interruptRecovery(status.getServer().getAddress());
             }
             if (openCount == 0) {
                 return new RecoveryTimeline(firstExpirySeconds, responseSeconds, longestRecoverySeconds);

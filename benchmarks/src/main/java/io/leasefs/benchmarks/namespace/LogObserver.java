@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Polls each metadata server for its log size, its images and its applied index. Thread-safe. */
 public final class LogObserver implements AutoCloseable {
-    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final long POLL_INTERVAL_MILLIS = 1000;
 
     /**
      * What one server has reported.
