@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 
 /** Orphaned, surplus and under-replicated chunks, which give a leader reasons to delete and to copy. */
 final class SeededAnomalies {
-    private static final int COUNT_PER_KIND = CHUNKS_PER_FILE / 2;
+    private static final int MAX_COUNT_PER_KIND = CHUNKS_PER_FILE / 2;
 
     private final ScaleCluster cluster;
     private final RandomGenerator random = new SplittableRandom();
@@ -42,7 +42,8 @@ final class SeededAnomalies {
     void seedAnomalies() {
         long firstChunkNumber = (ServiceProbe.FILE_NUMBER + 1) * CHUNKS_PER_FILE;
         long chunkNumberLimit = cluster.namespace.getChunkNumberLimit();
-        for (int index = 0; index < COUNT_PER_KIND; index++) {
+        // The rate of copies is limited per server.
+        for (int index = 0; index < Math.min(MAX_COUNT_PER_KIND, cluster.getServerCount() / 4); index++) {
             seedChunk(0, DELETED_FILE_COUNT * CHUNKS_PER_FILE, REPLICA_COUNT, Range.singleton(0));
             seedChunk(firstChunkNumber, chunkNumberLimit, REPLICA_COUNT + 1, Range.singleton(REPLICA_COUNT));
             // The third replica may be queued behind all chunks of a dead server.
