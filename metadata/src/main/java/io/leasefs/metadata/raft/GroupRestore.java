@@ -1,7 +1,9 @@
 package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.google.common.base.Throwables;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.wire.ProbeRequest;
@@ -9,8 +11,10 @@ import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 
 /** Creates a new group of one member from a backup. Further members join it by a membership change. */
 public final class GroupRestore {
@@ -24,7 +28,7 @@ public final class GroupRestore {
             MetadataNodeConfig config, Function<String, ManagedChannel> channelFactory, FrozenImage image)
             throws IOException {
         for (String address : config.memberAddresses()) {
-            if (hasLog(channelFactory.apply(address))) {
+            if (hasLog(address, channelFactory.apply(address))) {
                 throw new IOException(("metadata server %s is running and holds metadata. A running group refills an"
                                 + " empty server by itself. To replace its metadata, stop all of its servers first.")
                         .formatted(address));
@@ -49,16 +53,29 @@ public final class GroupRestore {
         return Files.exists(dataDirectory.resolve(MARKER_FILE));
     }
 
-    private static boolean hasLog(ManagedChannel channel) {
+    private static boolean hasLog(String address, ManagedChannel channel) throws IOException {
         var peer = new PeerChannel(channel, new RestartTracker());
         try {
-            return peer.sendRequest(ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
-                    .thenApply(
-                            response -> response.body() instanceof ProbeResponse state && state.getLastLogIndex() > 0)
-                    .exceptionally(_ -> false)
+            PeerResponse response = peer.sendRequest(ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
                     .join();
+            return !(response.body() instanceof ProbeResponse state) || state.getLastLogIndex() > 0;
+        } catch (CompletionException error) {
+            if (isUnreachable(error)) {
+                return false;
+            }
+            throw new IOException(
+                    "metadata server %s is running, and does not say whether it holds metadata: %s"
+                            .formatted(address, Throwables.getRootCause(error).getMessage()),
+                    error);
         } finally {
             peer.closeChannel();
         }
+    }
+
+    /** A server that rejects the credentials or is loading its image is reachable. */
+    private static boolean isUnreachable(Throwable error) {
+        return Status.fromThrowable(error).getCode() == Status.Code.DEADLINE_EXCEEDED
+                || (Throwables.getRootCause(error) instanceof IOException
+                        && Throwables.getCausalChain(error).stream().noneMatch(SSLException.class::isInstance));
     }
 }

@@ -143,7 +143,7 @@ public final class ReplicaIndex {
         if (report.getState() == ReplicaState.REMOVED) {
             return true;
         }
-        if (isSealed && trackedReplicaCount >= MAX_TRACKED_REPLICAS) {
+        if (isSealed && trackedReplicaCount >= MAX_TRACKED_REPLICAS && !needsTracking(chunkId)) {
             stream.untrackedReplicaCount++;
             return true;
         }
@@ -153,6 +153,17 @@ public final class ReplicaIndex {
         trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(new TrackedReplica(stream, report));
         trackedReplicaCount++;
         return true;
+    }
+
+    /**
+     * After a restore, the replicas of newer files can fill the limit. Those of known files get further room, and
+     * those of open chunks come first, because a recovery would otherwise take their chunks for deleted.
+     */
+    private boolean needsTracking(ChunkId chunkId) {
+        FileInode file = state.getNamespace().findFile(chunkId.fileId());
+        return file != null
+                && (trackedReplicaCount < MAX_TRACKED_REPLICAS * 3 / 2
+                        || file.findOpenChunk(chunkId.chunkIndex()) != null);
     }
 
     /** A tracked report removes its server from the table, so a slot of that server comes from a later slice. */

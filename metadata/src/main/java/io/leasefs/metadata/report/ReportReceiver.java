@@ -165,6 +165,10 @@ public final class ReportReceiver {
             return null;
         }
         receiveMessage(stream, message);
+        if (isAhead(stream.seenPosition)) {
+            // The first pull waits for the log, and the server sends no heartbeat until it has an answer.
+            stream.answerHeartbeat(membershipSource.get());
+        }
         listener.onStreamOpened(stream);
         return stream;
     }

@@ -40,8 +40,10 @@ final class BackupRestoreTest {
 
     @Test
     void restoreReusesNoFileIdAndKeepsNewerReplicas() throws Exception {
-        fixture = new HealingFixture(
-                HealingFixture.SETTINGS.withMetadataServerCount(3).withChunkServerCount(3));
+        fixture = new HealingFixture(HealingFixture.SETTINGS
+                .withMetadataServerCount(3)
+                .withChunkServerCount(3)
+                .withTls(true));
         fixture.nodes.start();
         client = fixture.cluster.client();
         metadataServers = fixture.nodes.getMetadataServers();
@@ -121,6 +123,15 @@ final class BackupRestoreTest {
         runRestore(server.getConfigFile(), server).assertFailure("is not a usable backup");
         server.kill();
         runRestore(backup, server).assertFailure("is running and holds metadata");
+        Path foreignCredentials = backup.resolveSibling("foreign-credentials");
+        fixture.runCommand("credentials", "create", foreignCredentials.toString())
+                .assertSuccess();
+        String settings = Files.readString(server.getConfigFile());
+        Files.writeString(
+                server.getConfigFile(),
+                settings.replaceFirst("(?<=credentials.directory=).*", foreignCredentials + "/metadata-server"));
+        runRestore(backup, server).assertFailure("does not say whether it holds metadata");
+        Files.writeString(server.getConfigFile(), settings);
         LocalCluster.killNodes(metadataServers);
         runRestore(backup, server).assertFailure("already holds metadata");
     }
