@@ -33,6 +33,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     /** One full server does not make a full cluster, so other pipelines are tried for this long. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** Each new pipeline can avoid at least one member of the others. A small cluster may not allow even that. */
+    private static final int MAX_DIVERSIFYING_CHUNK_COUNT = Protocols.REPLICA_COUNT;
+
     private enum Phase {
         WRITING,
         /** The close edit is in flight, and only its result ends the stream. */
@@ -66,6 +69,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private boolean isReserveRequested;
     private boolean isActiveChunkLate;
     private int reserveCountWhenLate;
+    private int remainingDiversifyingChunkCount;
     private boolean isWaiting;
     private boolean isTickScheduled;
 
@@ -154,6 +158,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     public void onChunkLogged(WriterChunk chunk) {
         chunk.setListener(this);
         chunks.addChunk(chunk);
+        remainingDiversifyingChunkCount = Math.max(0, remainingDiversifyingChunkCount - 1);
         if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
             lastProblem = null;
         }
@@ -218,6 +223,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         // A fault that breaks every new pipeline must not consume chunks at full speed.
         creator.delayNextAttempt();
         creator.postponeReplacements();
+        remainingDiversifyingChunkCount = MAX_DIVERSIFYING_CHUNK_COUNT;
         advance();
     }
 
@@ -281,6 +287,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             reserveResult = null;
             result.complete(null);
         }
+        if (remainingDiversifyingChunkCount > 0 && !chunks.hasServerInAllUsableChunks()) {
+            remainingDiversifyingChunkCount = 0;
+        }
         int attemptCount = creator.getAttemptCount();
         boolean needsChunk = !creator.isBusy()
                 && chunks.getChunkCount() + attemptCount < Protocols.MAX_OPEN_CHUNKS
@@ -306,6 +315,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             int reserveCount = reservePolicy.getReserveCount()
                     / (creator.areReplacementsPostponed() && reserveResult == null ? 2 : 1);
             requiredCount = Math.max(requiredCount, reserveCount + (activeChunk == null ? 1 : 0));
+            if (remainingDiversifyingChunkCount > 0 && window.isEmpty()) {
+                // The chunks that survived one server's failure would all be lost with that of another.
+                requiredCount = Math.max(requiredCount, chunks.countReservesAfter(-1) + 1);
+            }
         }
         if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
             // Every reserve may contain the late server, however many there are.

@@ -1,5 +1,7 @@
 package io.leasefs.client.write;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.leasefs.client.runtime.SuspectList;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,13 @@ final class OpenChunks {
     /** Returns the active chunk and the reserved ones. */
     List<WriterChunk> getUsableChunks() {
         return chunks.stream().filter(chunk -> !chunk.isRetired()).toList();
+    }
+
+    boolean hasServerInAllUsableChunks() {
+        List<WriterChunk> usableChunks = getUsableChunks();
+        Multiset<Long> storageIds = HashMultiset.create();
+        usableChunks.forEach(chunk -> chunk.getMembers().forEach(member -> storageIds.add(member.getStorageId())));
+        return storageIds.entrySet().stream().anyMatch(entry -> entry.getCount() == usableChunks.size());
     }
 
     /** Returns the number of reserved chunks with an index above {@code chunkIndex}. */

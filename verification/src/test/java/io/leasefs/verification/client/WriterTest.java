@@ -110,6 +110,34 @@ class WriterTest extends SimulatedClientFixture {
     @Test
     void leavesPausedMemberThatIsInEveryOneOfManyReserves() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
+        breakEverySecondOfManyReserves(writer);
+
+        cluster.getPipeline(PATH).get(1).pauseProcess();
+        writeNext(writer, 10);
+        var flush = writer.flush();
+
+        cluster.waitUntil(flush::isDone, Duration.ofMillis(500));
+        assertThat(flush).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void survivesSecondServerFailureWithoutAnyLeader(int memberIndex) throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        breakEverySecondOfManyReserves(writer);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+        cluster.getPipeline(PATH).get(memberIndex).pauseProcess();
+        writeNext(writer, 10);
+        var flush = writer.flush();
+
+        cluster.waitUntil(flush::isDone, Duration.ofMillis(500));
+        assertThat(flush).isCompleted();
+        cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
+    }
+
+    private void breakEverySecondOfManyReserves(AsyncWriter writer) throws IOException {
         for (int index = 0; index < 3; index++) {
             cluster.runFor(Duration.ofSeconds(1));
             writeNext(writer, 60_000);
@@ -127,14 +155,6 @@ class WriterTest extends SimulatedClientFixture {
                 .findFirst()
                 .orElseThrow()
                 .crashProcess();
-        cluster.runFor(Duration.ofSeconds(5));
-
-        members.get(1).pauseProcess();
-        writeNext(writer, 10);
-        var flush = writer.flush();
-
-        cluster.waitUntil(flush::isDone, Duration.ofMillis(500));
-        assertThat(flush).isCompleted();
     }
 
     @Test
