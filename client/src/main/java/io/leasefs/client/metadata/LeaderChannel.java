@@ -25,14 +25,15 @@ import org.jspecify.annotations.Nullable;
  * Delivers calls to the current leader and retries them. Confined to one loop.
  *
  * <p>Calls go only to a server that has answered a ping as the leader, so an edit that found no leader is known not
- * to have been applied. While a call is late, all servers are pinged in parallel, and the calls move to whichever
- * answers as the leader; no timeout has to expire first. Without calls there are no timers and no pings, and only
- * the leader's connection stays open.
+ * to have been applied. While a call is late and the leader is silent, all servers are pinged in parallel, and the
+ * calls move to whichever answers as the leader; no timeout has to expire first. Without calls there are no timers and
+ * no pings, and only the leader's connection stays open.
  */
 final class LeaderChannel implements MetadataPeer.Listener {
     private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
     private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
     private static final long PROBE_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long MAX_SLOW_CALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
 
     /** Renewals are not urgent, and every idle client sends them. */
@@ -233,8 +234,18 @@ final class LeaderChannel implements MetadataPeer.Listener {
         long nowNanos = clock.getElapsedNanos();
         if (nowNanos - lastProbeNanos >= minIntervalNanos) {
             lastProbeNanos = nowNanos;
-            peers.values().forEach(peer -> peer.sendPing(++lastCallId, nowNanos));
+            if (leader != null && isMerelySlow(leader, nowNanos)) {
+                leader.sendPing(++lastCallId, nowNanos);
+            } else {
+                peers.values().forEach(peer -> peer.sendPing(++lastCallId, nowNanos));
+            }
         }
+    }
+
+    /** Thousands of clients must not connect to the followers whenever the leader is slow. */
+    private boolean isMerelySlow(MetadataPeer knownLeader, long nowNanos) {
+        return knownLeader.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS
+                && (calls.isEmpty() || nowNanos - calls.iterator().next().startNanos < MAX_SLOW_CALL_NANOS);
     }
 
     private void handleTick() {

@@ -84,6 +84,11 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         }
     }
 
+    /** Returns for how long this server has sent nothing since an unanswered ping. */
+    long getSilenceNanos(long nowNanos) {
+        return pingCallId == 0 || hasNewResponse ? 0 : nowNanos - silenceStartNanos;
+    }
+
     void disconnect() {
         if (connection != null) {
             connection.close();

@@ -10,11 +10,13 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedClient;
+import io.leasefs.verification.simulation.SimulatedHost;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,22 @@ class MetadataAccessTest extends SimulatedClientFixture {
 
         cluster.waitUntil(edit::isDone, Duration.ofMillis(500));
         assertThat(edit).isCompleted();
+    }
+
+    @Test
+    void slowLeaderCausesNoRequestToFollowers() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        var destinations = new HashSet<SimulatedHost>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.source().equals(writerClient.getHost())) {
+                destinations.add(envelope.destination());
+            }
+        });
+        cluster.getNetwork().setLatency(Duration.ofMillis(110), Duration.ofMillis(120));
+
+        cluster.waitForResult(client.createDirectory("/second", false));
+
+        assertThat(destinations).containsExactly(cluster.waitForLeader().getHost());
     }
 
     @Test
