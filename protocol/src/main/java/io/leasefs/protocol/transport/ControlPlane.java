@@ -118,11 +118,17 @@ final class ControlPlane implements AutoCloseable {
             Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener) {
         ManagedChannel channel = createChannelBuilder(address, loop.getIoLoop()).build();
         channels.add(channel);
-        var connection = new ControlClientConnection<>(
-                loop, protocol, address, channel, security.hasTls(), () -> channels.remove(channel.shutdownNow()));
+        var connection = new ControlClientConnection<>(loop, protocol, address, channel, security.hasTls(), () -> {
+            channels.remove(channel);
+            channel.shutdownNow();
+        });
         connection.attachListener(unused -> listener);
         connection.startCall();
         return connection;
+    }
+
+    int getChannelCount() {
+        return channels.size();
     }
 
     ManagedChannel createSharedChannel(String address) {

@@ -85,6 +85,25 @@ final class ControlPlaneTest {
     }
 
     @Test
+    void releasesTheChannelOfAClosedConnection() throws IOException {
+        try (var fixture = new LoopbackFixture(Plane.CONTROL);
+                var plane = new ControlPlane(
+                        CLUSTER_ID,
+                        fixture.clientSecurity,
+                        new UnauthenticatedSockets(fixture.handshakeTimeoutMillis))) {
+            var endpoint = new Endpoint(fixture.clientLoop);
+            NettyEventLoop loop = NettyEventLoop.castLoop(fixture.clientLoop);
+            endpoint.runOnLoop(
+                    () -> endpoint.connection = plane.connect(fixture.protocol, fixture.address, loop, endpoint));
+            assertThat(plane.getChannelCount()).isOne();
+
+            endpoint.runOnLoop(endpoint.connection::close);
+
+            assertThat(plane.getChannelCount()).isZero();
+        }
+    }
+
+    @Test
     void decodesOrRefusesRandomBatches() {
         var random = new Random(1);
         int refusedCount = 0;
