@@ -39,6 +39,7 @@ final class CopyJob implements ReadListener, AppendListener {
     private final Progress extent;
     private final PacketSequence copiedPackets = new PacketSequence();
     private @Nullable UnsealedReplica copy;
+    private CompletableFuture<Boolean> readEnd = new CompletableFuture<>();
     private long nextOffset;
     private int sourceIndex;
     private int failedSourceCount;
@@ -97,6 +98,7 @@ final class CopyJob implements ReadListener, AppendListener {
 
     @Override
     public void onPackets(VerifiedPackets packets) {
+        readEnd.complete(true);
         if (result.isDone()) {
             return;
         }
@@ -123,6 +125,7 @@ final class CopyJob implements ReadListener, AppendListener {
 
     @Override
     public void onFailure(Failure failure) {
+        readEnd.complete(false);
         if (++failedSourceCount == command.getSourcesCount()) {
             failCopy(failure.toBuilder()
                     .setSuspectStorageId(
@@ -153,7 +156,7 @@ final class CopyJob implements ReadListener, AppendListener {
                 && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
             appendFlushPacket();
         } else if (nextOffset < extent.getEndOffset()) {
-            copier.rateLimiter.scheduleTransfer(getReadLength(), this::readPackets);
+            copier.rateLimiter.scheduleTransfer(getReadLength(), this::queueRead);
         } else {
             isInstalling = true;
             DiskTasks.handleResult(
@@ -162,6 +165,19 @@ final class CopyJob implements ReadListener, AppendListener {
                     _ -> result.complete(createResult().build()),
                     this::onAppendFailure);
         }
+    }
+
+    /** A lease recovery waits for its copy, so that one does not yield. */
+    private void queueRead() {
+        if (isRecoveryCopy()) {
+            readPackets();
+            return;
+        }
+        copier.repairReads.submitRead(() -> {
+            readEnd = new CompletableFuture<>();
+            readPackets();
+            return result.isDone() ? result : readEnd;
+        });
     }
 
     private void readPackets() {
