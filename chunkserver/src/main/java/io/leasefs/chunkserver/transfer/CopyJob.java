@@ -39,7 +39,6 @@ final class CopyJob implements ReadListener, AppendListener {
     private final Progress extent;
     private final PacketSequence copiedPackets = new PacketSequence();
     private @Nullable UnsealedReplica copy;
-    private CompletableFuture<Boolean> readEnd = new CompletableFuture<>();
     private long nextOffset;
     private int sourceIndex;
     private int failedSourceCount;
@@ -98,7 +97,6 @@ final class CopyJob implements ReadListener, AppendListener {
 
     @Override
     public void onPackets(VerifiedPackets packets) {
-        readEnd.complete(true);
         if (result.isDone()) {
             return;
         }
@@ -125,7 +123,6 @@ final class CopyJob implements ReadListener, AppendListener {
 
     @Override
     public void onFailure(Failure failure) {
-        readEnd.complete(false);
         if (++failedSourceCount == command.getSourcesCount()) {
             failCopy(failure.toBuilder()
                     .setSuspectStorageId(
@@ -156,7 +153,7 @@ final class CopyJob implements ReadListener, AppendListener {
                 && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
             appendFlushPacket();
         } else if (nextOffset < extent.getEndOffset()) {
-            copier.rateLimiter.scheduleTransfer(getReadLength(), this::queueRead);
+            copier.rateLimiter.scheduleTransfer(getReadLength(), this::readPackets);
         } else {
             isInstalling = true;
             DiskTasks.handleResult(
@@ -165,19 +162,6 @@ final class CopyJob implements ReadListener, AppendListener {
                     _ -> result.complete(createResult().build()),
                     this::onAppendFailure);
         }
-    }
-
-    /** A lease recovery waits for its copy, so that one does not yield. */
-    private void queueRead() {
-        if (isRecoveryCopy()) {
-            readPackets();
-            return;
-        }
-        copier.repairReads.submitRead(() -> {
-            readEnd = new CompletableFuture<>();
-            readPackets();
-            return result.isDone() ? result : readEnd;
-        });
     }
 
     private void readPackets() {

@@ -34,7 +34,6 @@ public final class ReplicaCopier {
     final GrantVerifier grants;
     final ReadPool readPool;
     final RateLimiter rateLimiter;
-    final RepairReadQueue repairReads;
 
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
     private final Deque<CopyJob> queuedJobs = new ArrayDeque<>();
@@ -55,7 +54,6 @@ public final class ReplicaCopier {
         this.replicaManager = replicaManager;
         this.readPool = new ReadPool(loop, network, READ_TIMEOUT);
         this.rateLimiter = new RateLimiter(loop, bytesPerSecond);
-        this.repairReads = new RepairReadQueue(loop);
     }
 
     /** Starts a copy, or joins the unfinished one with the same copy id. The future never fails. */
