@@ -15,6 +15,7 @@ public final class LeaseClock {
     private final ReadBatcher readBatcher;
     private long nowNanos;
     private long lastTickNanoTime;
+    private long lastConfirmedNanoTime;
     private boolean isStopped;
 
     public LeaseClock(EventLoop loop, ReadBatcher readBatcher) {
@@ -24,6 +25,11 @@ public final class LeaseClock {
 
     public long getNanos() {
         return nowNanos;
+    }
+
+    /** Returns whether a quorum has confirmed this leader within about two ticks of real time. */
+    public boolean isRecentlyConfirmed() {
+        return nowNanos > 0 && loop.getNanoTime() - lastConfirmedNanoTime < MAX_STEP_NANOS;
     }
 
     /** Runs {@code onTick} after each advance. */
@@ -37,6 +43,7 @@ public final class LeaseClock {
     }
 
     private void confirmLeadership(Runnable onTick) {
+        long requestNanoTime = loop.getNanoTime();
         readBatcher.awaitReadBarrier(isConfirmed -> {
             if (isStopped) {
                 return;
@@ -46,6 +53,7 @@ public final class LeaseClock {
             loop.schedule(TICK_INTERVAL_NANOS, () -> confirmLeadership(onTick));
             if (isConfirmed) {
                 nowNanos += Math.min(elapsedNanos, MAX_STEP_NANOS);
+                lastConfirmedNanoTime = requestNanoTime;
                 onTick.run();
             }
         });

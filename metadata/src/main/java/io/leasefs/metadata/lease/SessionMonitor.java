@@ -34,9 +34,18 @@ public final class SessionMonitor {
 
     /** Starts a full period for a session, if it is open. */
     public void renewSession(long sessionId) {
-        if (sessions.hasSession(sessionId)) {
-            deadlinesBySessionId.putAndMoveToLast(sessionId, clock.getNanos() + timeoutNanos);
+        long deadlineNanos = clock.getNanos() + timeoutNanos;
+        if (deadlinesBySessionId.get(sessionId) != deadlineNanos && sessions.hasSession(sessionId)) {
+            deadlinesBySessionId.putAndMoveToLast(sessionId, deadlineNanos);
         }
+    }
+
+    /**
+     * Returns whether a renewal may succeed without a read barrier of its own. A successor gives each session a full period
+     * that starts after this leader's last confirmation, so the client's next renewal is in time there too.
+     */
+    public boolean canConfirmRenewal(long sessionId) {
+        return clock.isRecentlyConfirmed() && sessions.hasSession(sessionId);
     }
 
     public void renewAllSessions() {

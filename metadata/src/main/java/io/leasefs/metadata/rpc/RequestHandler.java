@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Serves a leader's client requests. An edit is answered after it is applied. Everything else that depends on the
- * state is answered after a read barrier, renewals too, so a deposed leader confirms nothing. The exception is an
- * allocation, which promises nothing: only the edit that adds its chunk does.
+ * state is answered after a read barrier, so a deposed leader confirms nothing. A renewal may rely on the lease clock's
+ * last barrier. An allocation needs none, because it promises nothing: only the edit that adds its chunk does.
  */
 final class RequestHandler {
     private static final MetadataResponse UNCONFIRMED = Responses.wrapFailure(LeaseFsException.createFailure(
@@ -80,6 +80,10 @@ final class RequestHandler {
                         callback);
             case RENEW_SESSION_ID -> {
                 sessionMonitor.renewSession(request.getRenewSessionId());
+                if (sessionMonitor.canConfirmRenewal(request.getRenewSessionId())) {
+                    callback.accept(Responses.SUCCESS);
+                    return;
+                }
                 answerRead(callback, response -> {
                     state.getSessions().checkSession(request.getRenewSessionId());
                     return response;
