@@ -14,6 +14,9 @@ final class EditGenerator {
     /** A rename of an existing file adds or removes it. */
     static final String RENAMED_SUFFIX = ".renamed-by-bench";
 
+    /** The edits that became due meanwhile start together. Their latency includes that delay. */
+    private static final long TIMER_INTERVAL_NANOS = 1_000_000;
+
     record ClosedFile(String path, long fileId) {}
 
     private record CreatedFile(String path, NamespaceClient.OpenFile file) {}
@@ -69,7 +72,9 @@ final class EditGenerator {
         while (!isStopping && !completion.isDone()) {
             long dueNanos = startNanos + (long) (dueCount * intervalNanos);
             if (dueNanos - nowNanos > 0) {
-                loop.schedule(dueNanos - nowNanos, () -> startDueEdits(startNanos, intervalNanos, listener));
+                loop.schedule(
+                        Math.max(dueNanos - nowNanos, TIMER_INTERVAL_NANOS),
+                        () -> startDueEdits(startNanos, intervalNanos, listener));
                 return;
             }
             dueCount++;
