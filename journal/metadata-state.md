@@ -54,3 +54,4 @@ expired session with an empty record of results, and an old edit would apply a s
 
 Renewals and allocations wait for a read barrier although they change nothing. Otherwise a deposed leader could
 confirm renewals while the real one expires the session, or report a lease as lost that it has not yet heard of.
+[lease-storms.md](lease-storms.md) later let renewals share the barrier of the lease clock.
