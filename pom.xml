@@ -21,6 +21,7 @@
     <module>gateway</module>
     <module>metadata</module>
     <module>chunkserver</module>
+    <module>monitoring</module>
     <module>hadoop</module>
     <module>cli</module>
     <module>hadoop-tests</module>

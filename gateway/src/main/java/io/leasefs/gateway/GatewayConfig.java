@@ -3,6 +3,7 @@ package io.leasefs.gateway;
 import com.google.common.collect.ImmutableList;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.credentials.ClientCredentials;
@@ -35,6 +36,7 @@ public record GatewayConfig(
                     .filter(key -> !ClientCredentials.KEYS.contains(key))
                     .iterator())
             .add(NodeCredentials.DIRECTORY_KEY)
+            .add(MonitoringAddress.KEY)
             .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS)
             .build();
 

@@ -1,5 +1,6 @@
 package io.leasefs.gateway;
 
+import io.leasefs.client.AsyncClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.HttpServer;
 import java.io.IOException;
@@ -43,6 +44,14 @@ public final class GatewayNode implements AutoCloseable {
             client.close();
             throw error;
         }
+    }
+
+    public HttpServer getServer() {
+        return server;
+    }
+
+    public AsyncClient getClient() {
+        return client.getAsyncClient();
     }
 
     /** Interrupts all requests. The files of uploads close at their last boundaries. */

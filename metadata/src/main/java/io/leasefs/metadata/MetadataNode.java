@@ -1,8 +1,11 @@
 package io.leasefs.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import io.leasefs.metadata.backup.BackupFile;
 import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.overview.ClusterSurveyor;
 import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
 import io.leasefs.metadata.raft.RaftEditLog;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ public final class MetadataNode implements AutoCloseable {
 
     private final Closer resources = Closer.create();
     private volatile boolean isClosing;
+    private @Nullable ClusterSurveyor surveyor;
 
     private MetadataNode() {}
 
@@ -61,6 +66,10 @@ public final class MetadataNode implements AutoCloseable {
             node.close();
             throw e;
         }
+    }
+
+    public ClusterSurveyor getSurveyor() {
+        return requireNonNull(surveyor);
     }
 
     private void startServer(MetadataNodeConfig config, ListenerConfig listener) throws IOException {
@@ -97,6 +106,8 @@ public final class MetadataNode implements AutoCloseable {
                 config.settings(),
                 listener.credentials().createClusterSecrets());
         CompletableFuture.runAsync(server::start, loop).join();
+        surveyor = new ClusterSurveyor(config.clusterId(), loop, network, server);
+        surveyor.startListening();
         // Bound first, so that clients are redirected and status is answered while a large image loads.
         network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));
         editLog.start(server);

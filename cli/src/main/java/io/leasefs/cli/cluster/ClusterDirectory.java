@@ -15,6 +15,7 @@ import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.Certificates;
 import io.leasefs.protocol.credentials.ClientCredentials;
@@ -111,11 +112,11 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     }
 
     /** Writes the configuration files of clients and of {@code nodes}. An existing file is kept, with any edits. */
-    void writeMissingConfigFiles(List<LocalNode> nodes) throws IOException {
+    void writeMissingConfigFiles(List<LocalNode> nodes, boolean hasMonitoring) throws IOException {
         FileLocks.runWithLock(path.resolve("cluster.lock"), () -> {
             writeMissingClientFiles();
             for (LocalNode node : nodes) {
-                writeIfMissing(node.getConfigFile(), createNodeProperties(node));
+                writeIfMissing(node.getConfigFile(), createNodeProperties(node, hasMonitoring));
             }
         });
     }
@@ -142,7 +143,8 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         }
         if (settings.hasTls()) {
             credentials.createWithTls(
-                    List.of(PortRange.LOOPBACK_HOST, "localhost"), CredentialsDirectory.DEFAULT_VALIDITY);
+                    List.of(PortRange.LOOPBACK_HOST, LocalNode.MONITORING_HOST, "localhost"),
+                    CredentialsDirectory.DEFAULT_VALIDITY);
         } else {
             credentials.createForLoopback();
         }
@@ -171,9 +173,12 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         return properties;
     }
 
-    private Map<String, String> createNodeProperties(LocalNode node) {
+    private Map<String, String> createNodeProperties(LocalNode node, boolean hasMonitoring) {
         Map<String, String> properties = createCommonProperties();
         properties.put(ADDRESS, node.getAddress());
+        if (hasMonitoring) {
+            properties.put(MonitoringAddress.KEY, node.getMonitoringAddress());
+        }
         // Relative, so that a stopped cluster's directory can be moved.
         Path configDirectory = node.getConfigFile().resolveSibling("");
         Path dataDirectory = configDirectory.relativize(node.getDataDirectory());

@@ -86,6 +86,9 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                 "Starting %d of %d nodes in %s%n",
                 stoppedCount, cluster.getNodes().size(), cluster.getDirectory());
         cluster.start();
+        System.err.printf(
+                "Status page: %s (any user name; the password is in %s)%n",
+                cluster.getMonitoringUrl(cluster.getMetadataServers().getFirst()), cluster.getTokenFile());
         stdout.printLine("The cluster is ready. Client configuration: %s", cluster.getClientConfigFile());
         Optional<String> gatewayUrl = cluster.findGatewayUrl();
         if (gatewayUrl.isPresent()) {

@@ -43,6 +43,7 @@ final class ClusterStatusCommand extends ClusterCommand.DirectoryCommand {
             json.writeStringField(
                     "data_directory", state.node().getDataDirectory().toString());
             json.writeStringField("address", state.node().getAddress());
+            json.writeStringField("monitoring_url", cluster.getMonitoringUrl(state.node()));
             json.writeStringField("log_file", state.node().getLogFile().toString());
             json.writeEndObject();
         }

@@ -88,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
         Path path = Files.createTempDirectory(Files.createDirectories(parentDirectory), "leasefs-");
         try {
             LocalCluster cluster = createCluster(path, settings, true);
-            cluster.directory.writeMissingConfigFiles(cluster.getNodes());
+            cluster.directory.writeMissingConfigFiles(cluster.getNodes(), false);
             Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
             return cluster;
         } catch (IOException error) {
@@ -127,6 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the file that holds a copy of the root token. */
     public Path getTokenFile() {
         return directory.getTokenFile();
+    }
+
+    /** Returns the base URL of a node's metrics and health checks. The nodes of a temporary cluster do not serve it. */
+    public String getMonitoringUrl(LocalNode node) {
+        return (getSettings().hasTls() ? "https://" : "http://") + node.getMonitoringAddress();
     }
 
     public ClusterSettings getSettings() {
@@ -183,7 +188,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts {@code nodes} concurrently, each as {@link #startNode} does. */
     public void startNodes(List<LocalNode> nodes) throws IOException {
-        directory.writeMissingConfigFiles(nodes);
+        directory.writeMissingConfigFiles(nodes, !isTemporary);
         Set<LocalNode> spawnedNodes = new HashSet<>();
         var deadline = new Deadline(START_TIMEOUT);
         while (true) {

@@ -22,6 +22,8 @@ import java.util.OptionalLong;
 
 /** One node of a {@link LocalCluster}. Its state is in files, so any process can control it. */
 public final class LocalNode {
+    static final String MONITORING_HOST = "127.0.0.2";
+
     private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int LOG_TAIL_BYTES = 8192;
@@ -69,6 +71,11 @@ public final class LocalNode {
 
     public String getAddress() {
         return PortRange.LOOPBACK_HOST + ":" + port;
+    }
+
+    /** Returns the same port on another loopback address, so that a cluster needs one port number per node. */
+    public String getMonitoringAddress() {
+        return MONITORING_HOST + ":" + port;
     }
 
     /** Returns the directory with all stored state. A chunk server's disks are its subdirectories, and a gateway's is empty. */

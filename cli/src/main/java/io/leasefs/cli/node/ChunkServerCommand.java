@@ -3,10 +3,13 @@ package io.leasefs.cli.node;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.monitoring.ChunkServerMonitor;
+import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 @Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
@@ -21,11 +24,13 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
         ChunkServerSettings settings = NodeConfigFiles.loadChunkServerSettings(configFile);
         ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.CHUNK_SERVER);
+        Optional<String> monitoringAddress =
+                MonitoringAddress.loadAddress(configFile, NodeConfigFiles.CHUNK_SERVER_KEYS);
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
         ChunkServerNode node = ChunkServerNode.start(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
-        return node;
+        return startMonitoring(node, monitoringAddress, listener.credentials(), new ChunkServerMonitor(node));
     }
 }

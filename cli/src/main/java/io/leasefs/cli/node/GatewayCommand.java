@@ -3,8 +3,11 @@ package io.leasefs.cli.node;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.GatewayConfig;
 import io.leasefs.gateway.GatewayNode;
+import io.leasefs.monitoring.GatewayMonitor;
+import io.leasefs.protocol.config.MonitoringAddress;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 @Command(name = "gateway", description = "Run the HTTP gateway that --config describes, in the foreground.")
@@ -12,6 +15,9 @@ public final class GatewayCommand extends NodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ClassPreloader.startPreloading(LeaseFsClient.class);
-        return GatewayNode.start(GatewayConfig.load(configFile));
+        GatewayConfig config = GatewayConfig.load(configFile);
+        Optional<String> monitoringAddress = MonitoringAddress.loadAddress(configFile, GatewayConfig.KNOWN_KEYS);
+        GatewayNode node = GatewayNode.start(config);
+        return startMonitoring(node, monitoringAddress, config.credentials(), new GatewayMonitor(node));
     }
 }

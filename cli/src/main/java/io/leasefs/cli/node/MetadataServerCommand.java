@@ -2,10 +2,13 @@ package io.leasefs.cli.node;
 
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.monitoring.MetadataMonitor;
+import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 @Command(name = "metadata-server", description = "Run the metadata server that --config describes, in the foreground.")
@@ -19,11 +22,13 @@ public final class MetadataServerCommand extends StorageNodeCommand {
     AutoCloseable startNode(Path configFile) throws IOException {
         MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
         ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER);
+        Optional<String> monitoringAddress =
+                MonitoringAddress.loadAddress(configFile, NodeConfigFiles.METADATA_SERVER_KEYS);
         if (shouldFormat) {
             MetadataNode.formatStorage(config);
         }
         MetadataNode node = MetadataNode.start(config, listener);
         ClassPreloader.startPreloading(MetadataNode.class);
-        return node;
+        return startMonitoring(node, monitoringAddress, listener.credentials(), new MetadataMonitor(node));
     }
 }

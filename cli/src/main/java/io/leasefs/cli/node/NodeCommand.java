@@ -1,9 +1,13 @@
 package io.leasefs.cli.node;
 
 import io.leasefs.cli.common.Subcommand;
+import io.leasefs.monitoring.MonitoringServer;
+import io.leasefs.monitoring.NodeMonitor;
+import io.leasefs.protocol.credentials.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,21 @@ public abstract class NodeCommand extends Subcommand {
 
     final Path getConfigFile() {
         return findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
+    }
+
+    /** Starts the monitoring server of a running node, if it has an address, and returns what closes both. */
+    static AutoCloseable startMonitoring(
+            AutoCloseable node, Optional<String> address, NodeCredentials credentials, NodeMonitor monitor)
+            throws IOException {
+        if (address.isEmpty()) {
+            return node;
+        }
+        var server = new MonitoringServer(address.get(), credentials, monitor);
+        return () -> {
+            try (node) {
+                server.close();
+            }
+        };
     }
 
     private static void exitWithOwnerProcess() {

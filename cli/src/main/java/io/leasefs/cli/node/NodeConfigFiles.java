@@ -10,6 +10,7 @@ import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.TrashSettings;
 import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
@@ -43,6 +44,7 @@ public final class NodeConfigFiles {
             CLUSTER_ID,
             METADATA_ADDRESSES,
             ADDRESS,
+            MonitoringAddress.KEY,
             ListenerConfig.LISTEN_ADDRESS_KEY,
             NodeCredentials.DIRECTORY_KEY,
             DATA_DIRECTORY,
@@ -57,6 +59,7 @@ public final class NodeConfigFiles {
             CLUSTER_ID,
             METADATA_ADDRESSES,
             ADDRESS,
+            MonitoringAddress.KEY,
             ListenerConfig.LISTEN_ADDRESS_KEY,
             NodeCredentials.DIRECTORY_KEY,
             NAME,

@@ -181,6 +181,7 @@ public final class ReportReceiver {
         if (message.hasHeartbeat()) {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
+            listener.onFlushesCommitted(message.getHeartbeat().getFlushes());
             listener.onHeartbeat(stream);
             if (stream.isWritable()) {
                 stream.answerHeartbeat(membershipSource.get());

@@ -24,13 +24,14 @@ class ModuleBoundaryTest {
                     "io.leasefs.chunkserver",
                     "io.leasefs.http",
                     "io.leasefs.gateway",
+                    "io.leasefs.monitoring",
                     "io.leasefs.cli");
 
     /** The packages and classes that own threads, sockets and files. Everything else runs in the simulator. */
     private static final Pattern WIRING_NAMES = Pattern.compile("io\\.leasefs\\.("
             + String.join(
                     "|",
-                    "cli|http|gateway",
+                    "cli|http|gateway|monitoring",
                     "protocol\\.(transport|config|credentials|security\\.Token)",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|MetadataNode)",
@@ -44,13 +45,14 @@ class ModuleBoundaryTest {
     @Test
     void modulesDependOnlyOnProtocol() {
         var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of("protocol", "client", "metadata", "chunkserver", "gateway", "cli")) {
+        for (String module : List.of("protocol", "client", "metadata", "chunkserver", "gateway", "monitoring", "cli")) {
             architecture = architecture.layer(module).definedBy("io.leasefs." + module + "..");
         }
         for (String module : List.of("gateway", "metadata", "chunkserver")) {
-            architecture = architecture.whereLayer(module).mayOnlyBeAccessedByLayers("cli");
+            architecture = architecture.whereLayer(module).mayOnlyBeAccessedByLayers("monitoring", "cli");
         }
-        architecture = architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "cli");
+        architecture = architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "monitoring", "cli");
+        architecture = architecture.whereLayer("monitoring").mayOnlyBeAccessedByLayers("cli");
         architecture.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(PRODUCT_CLASSES);
     }
 

@@ -1,0 +1,179 @@
+package io.leasefs.monitoring;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.metadata.MetadataNode;
+import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MemberOverview;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.RecordingStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.protocol.wire.TrashStatus;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A metadata server's metrics, health and status page. Only a leader exports the {@code cluster_} metrics. */
+public final class MetadataMonitor implements NodeMonitor {
+    private final ClusterSurveyor surveyor;
+    private final StatusPage statusPage;
+
+    public MetadataMonitor(MetadataNode node) {
+        surveyor = node.getSurveyor();
+        statusPage = new StatusPage(surveyor);
+    }
+
+    @Override
+    public void checkLiveness() throws IOException {
+        fetchStatus();
+    }
+
+    @Override
+    public void checkReadiness() throws IOException {
+        ClusterStatus status = fetchStatus();
+        for (Alert alert : listAlerts(status)) {
+            if (alert.getKind().startsWith("vote_gate_") || alert.getKind().equals("metadata_loss")) {
+                throw NodeCalls.createUnavailable(alert.getCause());
+            }
+        }
+        MetadataServerStatus server = status.getServer();
+        if (!server.getIsLeader()
+                && (server.getLeaderAddress().isEmpty()
+                        || server.getLeaderAddress().equals(server.getAddress()))) {
+            throw NodeCalls.createUnavailable("this server knows no leader");
+        }
+    }
+
+    @Override
+    public void handleRequest(HttpExchange exchange) throws IOException {
+        if (StatusPage.hasPath(exchange.getPath())) {
+            statusPage.sendContent(exchange);
+        } else {
+            NodeMonitor.super.handleRequest(exchange);
+        }
+    }
+
+    @Override
+    public void collectSamples(Samples samples) throws IOException {
+        MemberOverview overview = NodeCalls.waitForAnswer("the event loop", surveyor.surveyLocalServer());
+        ClusterStatus status = overview.getStatus();
+        addServerSamples(samples, status.getServer());
+        listAlerts(status).stream()
+                .map(Alert::getKind)
+                .distinct()
+                .forEach(kind ->
+                        samples.addGauge("alert", "An alert that 'leasefs admin status' explains.", 1, "kind", kind));
+        if (status.getServer().getIsLeader()) {
+            addNamespaceSamples(samples, status);
+            addRepairSamples(samples, status.getStorage());
+            addChunkServerSamples(samples, status.getStorage().getServersList());
+            addRecordingSamples(samples, overview.getRecordingsList());
+        }
+    }
+
+    private static void addServerSamples(Samples samples, MetadataServerStatus server) {
+        samples.addGauge("metadata_leader", "Whether this server leads.", server.getIsLeader() ? 1 : 0);
+        samples.addGauge("metadata_term", "The Raft term.", server.getTerm());
+        samples.addGauge("metadata_applied_index", "The last applied log entry.", server.getAppliedIndex());
+        samples.addGauge("metadata_log_bytes", "The size of the stored log.", server.getLogBytes());
+        samples.addGauge("metadata_image_bytes", "The size of the stored image.", server.getImageBytes());
+        samples.addGauge(
+                "metadata_full_reports", "Chunk servers that reported in full.", server.getReportedServerCount());
+    }
+
+    private static void addNamespaceSamples(Samples samples, ClusterStatus status) {
+        TrashStatus trash = status.getTrash();
+        samples.addGauge("cluster_files", "Files outside the trash.", status.getFileCount());
+        samples.addGauge("cluster_sessions", "Client sessions.", status.getSessionCount());
+        samples.addGauge("cluster_trash_files", "Files in the trash.", trash.getFileCount());
+        samples.addGauge("cluster_trash_bytes", "The length of the files in the trash.", trash.getByteCount());
+        samples.addCounter("cluster_trash_evictions", "Trash entries purged early.", trash.getEvictedEntryCount());
+    }
+
+    private static void addRepairSamples(Samples samples, StorageStatus storage) {
+        samples.addGauge("cluster_view_complete", "Whether repair may run.", storage.getIsViewComplete() ? 1 : 0);
+        if (storage.getIsViewComplete()) {
+            long singleCount = storage.getSingleReplicaChunkCount();
+            long[] counts = {
+                storage.getMissingChunkCount(), singleCount, storage.getUnderReplicatedChunkCount() - singleCount
+            };
+            for (int replicaCount = 0; replicaCount < counts.length; replicaCount++) {
+                samples.addGauge(
+                        "cluster_chunks_at_risk",
+                        "Sealed chunks with fewer than three replicas.",
+                        counts[replicaCount],
+                        "replicas",
+                        Integer.toString(replicaCount));
+            }
+        }
+        samples.addGauge("cluster_stuck_recoveries", "Lease recoveries that wait.", storage.getStuckRecoveryCount());
+        samples.addGauge("cluster_pending_deletes", "Unfinished replica deletions.", storage.getPendingDeleteCount());
+        samples.addCounter("cluster_recoveries", "Started lease recoveries.", storage.getStartedRecoveryCount());
+        samples.addCounter("cluster_replica_copies", "Issued copy commands.", storage.getIssuedCopyCount());
+        samples.addCounter("cluster_replica_deletes", "Issued delete commands.", storage.getIssuedDeleteCount());
+    }
+
+    private static void addChunkServerSamples(Samples samples, List<ChunkServerStatus> servers) {
+        addStateCounts(
+                samples,
+                "cluster_chunk_servers",
+                "Registered chunk servers.",
+                EnumSet.range(ChunkServerStatus.State.LIVE, ChunkServerStatus.State.DEAD),
+                Lists.transform(servers, ChunkServerStatus::getState));
+        List<ChunkServerStatus> liveServers = servers.stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
+                .toList();
+        samples.addGauge(
+                "cluster_capacity_bytes",
+                "The raw capacity of the live servers.",
+                liveServers.stream()
+                        .mapToLong(ChunkServerStatus::getCapacityBytes)
+                        .sum());
+        samples.addGauge(
+                "cluster_available_bytes",
+                "The raw free space of the live servers.",
+                liveServers.stream()
+                        .mapToLong(ChunkServerStatus::getAvailableBytes)
+                        .sum());
+    }
+
+    private static void addRecordingSamples(Samples samples, List<RecordingStatus> recordings) {
+        addStateCounts(
+                samples,
+                "cluster_recordings",
+                "Open files.",
+                EnumSet.range(RecordingStatus.State.OPENED, RecordingStatus.State.RECOVERING),
+                Lists.transform(recordings, RecordingStatus::getState));
+        long maxAgeMillis = recordings.stream()
+                .mapToLong(RecordingStatus::getFlushAgeMillis)
+                .max()
+                .orElse(0);
+        samples.addGauge("cluster_max_flush_age_seconds", "The oldest last flush of an open file.", maxAgeMillis / 1e3);
+    }
+
+    private static <S extends Enum<S>> void addStateCounts(
+            Samples samples, String name, String description, Set<S> allStates, List<S> states) {
+        for (S state : allStates) {
+            samples.addGauge(
+                    name, description, Collections.frequency(states, state), "state", Ascii.toLowerCase(state.name()));
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private ClusterStatus fetchStatus() throws IOException {
+        return NodeCalls.waitForAnswer("the event loop", surveyor.fetchLocalStatus());
+    }
+
+    private static List<Alert> listAlerts(ClusterStatus status) {
+        return Stream.concat(status.getServer().getAlertsList().stream(), status.getAlertsList().stream())
+                .toList();
+    }
+}
