@@ -38,6 +38,9 @@ public final class PipelineService {
     /** Rises with each {@link #drainActiveLeases}, so that a stream records its lease once per period. */
     long activityPeriod;
 
+    private long lastCommitNanos;
+    private long lastCommitPeriod;
+
     List<LeaseId> activeLeases = new ArrayList<>();
 
     public PipelineService(
@@ -87,5 +90,16 @@ public final class PipelineService {
         activeLeases = new ArrayList<>();
         activityPeriod++;
         return leases;
+    }
+
+    /** Returns {@code ServerUsage.commit_nanos}. */
+    public long getRecentCommitNanos() {
+        return activityPeriod - lastCommitPeriod <= 2 ? lastCommitNanos : 0;
+    }
+
+    void recordFlush(long fileId, long flushPoint, long commitNanos) {
+        statistics.recordFlush(fileId, flushPoint, commitNanos);
+        lastCommitNanos = commitNanos;
+        lastCommitPeriod = activityPeriod;
     }
 }

@@ -299,7 +299,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             releasedBytes += append.byteCount();
             if (isHead() && acknowledged.getFlushPoint() > committedFlushPoint) {
                 committedFlushPoint = acknowledged.getFlushPoint();
-                service.statistics.recordFlush(
+                service.recordFlush(
                         create.getFileId(), committedFlushPoint, service.loop.getNanoTime() - append.arrivalNanoTime());
             }
         }

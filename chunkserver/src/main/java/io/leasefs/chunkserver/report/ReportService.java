@@ -103,6 +103,7 @@ public final class ReportService {
         return volumes.describeUsage()
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .setReplicaCount(table.getReplicaCount())
+                .setCommitNanos(pipelineService.getRecentCommitNanos())
                 .setDecommissionId(pipelineService.getDecommissionId())
                 .build();
     }

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Chooses the source and target of each copy, and limits the number and byte rate of the copies that a server takes
  * part in, so that flushes keep most of its disks and network. A copy for a lease recovery blocks a file, so it has
- * a higher count limit and no rate limit.
+ * a higher count limit and no rate limit. The cluster's {@link CopyWindow} holds back neither such a copy nor the
+ * repair of a chunk that has only one source left.
  */
 public final class CopyScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
@@ -39,6 +40,8 @@ public final class CopyScheduler {
     private final LeaderScope scope;
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectOpenHashMap<ServerBudget> budgetsByStorageId = new Long2ObjectOpenHashMap<>();
+    private final CopyWindow window = new CopyWindow();
+    private long nextWindowUpdateNanos;
     private long issuedCount;
 
     public CopyScheduler(LeaderScope scope) {
@@ -59,6 +62,9 @@ public final class CopyScheduler {
             return;
         }
         boolean isRecovery = request.command().getPipelineId() != 0;
+        if (!isRecovery && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
+            return;
+        }
         List<Source> sources = new ArrayList<>(request.sources());
         Collections.shuffle(sources, scope.loop().getRandom());
         Source firstSource = sources.stream()
@@ -88,6 +94,7 @@ public final class CopyScheduler {
     boolean tryStartCopyTo(ServerState target, CopyRequest request, Consumer<@Nullable ReportStream> callback) {
         return !isBusy(request.sources().getFirst().server(), false)
                 && !isBusy(target, false)
+                && window.tryAdmitCopy(copiesById.size())
                 && startCopy(request, request.sources(), target, new CopyAttempts(), callback);
     }
 
@@ -135,6 +142,16 @@ public final class CopyScheduler {
                     result.getFailure().getMessage());
         }
         finishCopy(copy, !result.hasFailure());
+    }
+
+    public void updateWindow() {
+        if (scope.getNanos() >= nextWindowUpdateNanos) {
+            nextWindowUpdateNanos = scope.getNanos() + CopyWindow.UPDATE_INTERVAL_NANOS;
+            window.updateSize(scope.directory().getServers().stream()
+                    .filter(ServerState::isResponsive)
+                    .mapToLong(server -> server.getUsage().getCommitNanos())
+                    .toArray());
+        }
     }
 
     /** Gives up the copies that timed out or whose target fell silent. One that still succeeds is a surplus. */

@@ -15,6 +15,9 @@ import java.util.Queue;
  * declared dead or removed.
  */
 public final class ReportStream {
+    /** A chunk server tolerates 20 unanswered heartbeats, and in a large cluster they are most of all messages. */
+    private static final int HEARTBEATS_PER_ANSWER = 4;
+
     final Connection<ReportCommand> connection;
 
     /** Messages that wait for the log to reach their position, or for a slice to be applied. */
@@ -35,6 +38,7 @@ public final class ReportStream {
     long untrackedReplicaCount;
 
     private final ServerState server;
+    private int heartbeatCount;
     private Membership announcedMembership = Membership.getDefaultInstance();
 
     ReportStream(Connection<ReportCommand> connection, ServerState server) {
@@ -85,7 +89,9 @@ public final class ReportStream {
             announcedMembership = membership;
             answer.setMembership(membership);
         }
-        sendCommand(answer.build());
+        if (heartbeatCount++ % HEARTBEATS_PER_ANSWER == 0 || answer.hasMembership()) {
+            sendCommand(answer.build());
+        }
     }
 
     void sendCommand(ReportCommand command) {

@@ -137,6 +137,7 @@ final class StorageLeader implements ReportListener {
         announcePosition();
         decommissions.notifyServers();
         copies.expireCopies();
+        copies.updateWindow();
         recoveries.runPeriodicWork();
         repair.runPeriodicWork();
     }
