@@ -67,7 +67,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 deletes,
                 copies,
                 rebalancer,
-                () -> visitQueue(MAX_QUEUED_CHUNKS_PER_COPY));
+                () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
         queueVisits = new PacedWork(scope.loop(), chunkCount -> {
             visitQueue(chunkCount);
             return true;
@@ -145,7 +145,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             return;
         }
         delayedCloses.advanceCloses();
-        queueVisits.handleItems(Math.min(MAX_QUEUED_CHUNKS_PER_TICK, queue.getMaxLevelSize()));
+        requestQueueVisits(MAX_QUEUED_CHUNKS_PER_TICK);
         rebalancer.runPeriodicWork();
         deletedFiles.startRotation();
         deletedFileVisits.handleItems(MAX_DELETED_CHUNKS_PER_TICK);
@@ -202,6 +202,13 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 .map(namespace::describeInode)
                 .distinct()
                 .toList();
+    }
+
+    private void requestQueueVisits(int chunkCount) {
+        if (!isClosed) {
+            int maxCount = Math.min(MAX_QUEUED_CHUNKS_PER_TICK, queue.getMaxLevelSize());
+            queueVisits.handleItems(Math.min(maxCount, queueVisits.getRemainingCount() + chunkCount));
+        }
     }
 
     private void visitQueue(int maxChunksPerLevel) {

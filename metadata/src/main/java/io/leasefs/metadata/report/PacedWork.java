@@ -3,10 +3,16 @@ package io.leasefs.metadata.report;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.function.IntPredicate;
 
-/** Divides bulk work on the loop into steps of well under a millisecond, with pauses in which edits run. */
+/** Divides bulk work on the loop into steps of a few items, with pauses in which edits run. */
 public final class PacedWork {
     private static final int MAX_ITEMS_PER_STEP = 128;
-    private static final long PAUSE_NANOS = 1_000_000;
+    private static final long MIN_PAUSE_NANOS = 1_000_000;
+
+    /** Limits the work to a fifth of the loop's time. */
+    private static final int PAUSE_FACTOR = 4;
+
+    /** A step that took longer was interrupted by a pause of the process. */
+    private static final long MAX_CHARGED_NANOS = 10_000_000;
 
     private final EventLoop loop;
     private final IntPredicate step;
@@ -27,6 +33,10 @@ public final class PacedWork {
         }
     }
 
+    public int getRemainingCount() {
+        return remainingCount;
+    }
+
     public void cancelItems() {
         remainingCount = 0;
     }
@@ -34,9 +44,17 @@ public final class PacedWork {
     private void runStep() {
         int itemCount = Math.min(remainingCount, MAX_ITEMS_PER_STEP);
         remainingCount -= itemCount;
-        isStepScheduled = itemCount > 0 && step.test(itemCount) && remainingCount > 0;
+        isStepScheduled = itemCount > 0;
         if (isStepScheduled) {
-            loop.schedule(PAUSE_NANOS, this::runStep);
+            long startNanos = loop.getNanoTime();
+            if (!step.test(itemCount)) {
+                cancelItems();
+            }
+            loop.schedule(
+                    Math.max(
+                            MIN_PAUSE_NANOS,
+                            PAUSE_FACTOR * Math.min(loop.getNanoTime() - startNanos, MAX_CHARGED_NANOS)),
+                    this::runStep);
         }
     }
 }
