@@ -3,9 +3,10 @@ package io.leasefs.metadata.raft;
 import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static io.leasefs.protocol.wire.ErrorCode.UNAVAILABLE;
 
-import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.base.Throwables;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A leader's transfer of its leadership, and its changes of the membership. Both block, and may be repeated. */
@@ -23,12 +25,12 @@ final class GroupAdministrator {
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
 
     private final String address;
-    private final Node node;
+    private final NodeImpl node;
     private final PeerTransport transport;
     private final Supplier<ProbeResponse> ownState;
     private volatile long transferDeadlineNanos = System.nanoTime();
 
-    GroupAdministrator(String address, Node node, PeerTransport transport, Supplier<ProbeResponse> ownState) {
+    GroupAdministrator(String address, NodeImpl node, PeerTransport transport, Supplier<ProbeResponse> ownState) {
         this.address = address;
         this.node = node;
         this.transport = transport;
@@ -71,7 +73,7 @@ final class GroupAdministrator {
         transport.sendRequest(successor, request, MemberOptions.QUORUM_TIMEOUT_MILLIS);
     }
 
-    /** Refills the added members, and then commits {@code addresses} by joint consensus. */
+    /** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */
     void setMembers(List<String> addresses) throws LeaseFsException {
         for (String member : addresses) {
             if (member.equals(address)) {
@@ -89,9 +91,34 @@ final class GroupAdministrator {
                         knownMembers);
             }
         }
+        List<PeerId> peers = addresses.stream().map(PeerId::parsePeer).toList();
+        Configuration current = node.getCurrentConf();
+        fillPeers(peers.stream().filter(peer -> !current.contains(peer)).toList());
+        // JRaft cannot promote a learner: it would keep a replicator whose acknowledgements do not count.
+        List<PeerId> learners = node.getCurrentConf().listLearners();
+        if (!learners.isEmpty()) {
+            commitChange(done -> node.removeLearners(learners, done));
+        }
+        commitChange(done -> node.changePeers(new Configuration(peers), done));
+    }
+
+    /** Uses learners, because JRaft's own catch-up discards a download when one heartbeat takes an election timeout. */
+    private void fillPeers(List<PeerId> addedPeers) throws LeaseFsException {
+        if (addedPeers.isEmpty()) {
+            return;
+        }
+        commitChange(done -> node.addLearners(addedPeers, done));
+        long requiredIndex = ownState.get().getMembership().getIndex();
+        for (PeerId peer : addedPeers) {
+            if (probeVerifiedPeer(peer.toString()).getLastLogIndex() < requiredIndex) {
+                throw LeaseFsException.create(UNAVAILABLE, "metadata server %s is still being filled", peer);
+            }
+        }
+    }
+
+    private static void commitChange(Consumer<Closure> change) throws LeaseFsException {
         var result = new CompletableFuture<Status>();
-        node.changePeers(
-                new Configuration(addresses.stream().map(PeerId::parsePeer).toList()), result::complete);
+        change.accept(result::complete);
         if (!result.join().isOk()) {
             throw LeaseFsException.create(
                     UNAVAILABLE,

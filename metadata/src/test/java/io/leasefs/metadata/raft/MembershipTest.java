@@ -4,6 +4,7 @@ import static io.leasefs.metadata.raft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,35 @@ class MembershipTest {
                 .contains("1, 3 or 5 members");
         assertThat(group.waitForLeader().setMembers(group.members.subList(2, 5)))
                 .contains("does not answer");
+    }
+
+    @Test
+    void addedMembersHaveNoVoteUntilTheyAreFilled() throws IOException {
+        group.commitEntriesUntil(
+                "the logs are purged", () -> firstMembers.stream().allMatch(TestMember::hasPurgedLog));
+        List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
+        addedMembers.getFirst().dropsRequest = (_, request) -> request instanceof GetFileRequest;
+        waitUntil(
+                "one download is incomplete",
+                () -> group.waitForLeader().setMembers(group.members).contains("is still being filled"));
+        group.commitEntries(1);
+        waitUntil(
+                "the other server is filled",
+                () -> addedMembers.getLast().stateMachine.entries.contains(group.acknowledgedEntries.getLast()));
+        assertThat(group.waitForLeader().getMembership().getAddressesList()).hasSize(3);
+        addedMembers.getLast().stop();
+        addedMembers.getLast().start();
+
+        addedMembers.getFirst().dropsRequest = (_, _) -> false;
+        setMembers(group.members.subList(2, 5));
+        group.commitEntries(1);
+        waitUntil(
+                "both know that they are members",
+                () -> addedMembers.stream()
+                        .allMatch(member -> member.stateMachine.entries.contains(group.acknowledgedEntries.getLast())));
+        firstMembers.forEach(TestMember::stop);
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
     }
 
     @Test
