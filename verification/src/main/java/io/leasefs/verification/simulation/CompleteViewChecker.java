@@ -2,6 +2,8 @@ package io.leasefs.verification.simulation;
 
 import static io.leasefs.verification.simulation.InvariantViolation.checkInvariant;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
@@ -15,7 +17,6 @@ import io.leasefs.protocol.wire.ReportMessage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -30,7 +31,7 @@ final class CompleteViewChecker {
     /** What chunk servers, by host name, have delivered to one metadata server process. */
     private static final class DeliveredReports {
         final Map<String, Set<Long>> acceptedTermsByServer = new HashMap<>();
-        final Map<String, Long> storageIdsByServer = new HashMap<>();
+        final SetMultimap<Long, ChunkId> chunksByStorageId = HashMultimap.create();
         final Set<String> fullyReportedServers = new HashSet<>();
         final Map<ChunkId, Set<String>> holdersByChunk = new HashMap<>();
 
@@ -49,6 +50,7 @@ final class CompleteViewChecker {
     private final Map<Long, Set<Long>> requiredStorageIdsByTerm = new HashMap<>();
     private final Map<Long, String> namesByStorageId = new HashMap<>();
     private final Map<Long, Long> storageIdsByConnection = new HashMap<>();
+    private final Map<String, Long> latestStorageIdsByServer = new HashMap<>();
     private final Set<Long> loggedPipelineIds = new HashSet<>();
 
     CompleteViewChecker(SimulatedCluster cluster) {
@@ -73,18 +75,15 @@ final class CompleteViewChecker {
         });
         cluster.getNetwork().observeDeliveries(envelope -> {
             if (envelope.message() instanceof ReportMessage message) {
-                if (message.hasHello()) {
-                    long storageId = message.getHello().getEndpoint().getStorageId();
-                    storageIdsByConnection.put(envelope.connectionId(), storageId);
-                    getReports(envelope.destination())
-                            .storageIdsByServer
-                            .put(envelope.source().getName(), storageId);
-                }
-                recordReport(
-                        getReports(envelope.destination()), envelope.source().getName(), message);
+                recordReport(envelope, message);
             }
         });
         cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof ReportMessage message && message.hasHello()) {
+                long storageId = message.getHello().getEndpoint().getStorageId();
+                storageIdsByConnection.put(envelope.connectionId(), storageId);
+                latestStorageIdsByServer.put(envelope.source().getName(), storageId);
+            }
             if (envelope.message() instanceof ReportCommand command
                     && command.getDeletesCount() + command.getCopiesCount() > 0) {
                 checkCommand(envelope, command);
@@ -107,13 +106,20 @@ final class CompleteViewChecker {
         return reportsByProcess.computeIfAbsent(host.getProcess(), _ -> new DeliveredReports());
     }
 
-    private static void recordReport(DeliveredReports reports, String serverName, ReportMessage message) {
+    private long getStorageId(Envelope envelope) {
+        return storageIdsByConnection.getOrDefault(envelope.connectionId(), 0L);
+    }
+
+    private void recordReport(Envelope envelope, ReportMessage message) {
+        DeliveredReports reports = getReports(envelope.destination());
+        String serverName = envelope.source().getName();
         if (message.hasTermAccepted()) {
             reports.getAcceptedTerms(serverName).add(message.getTermAccepted().getTerm());
         }
         SimulatedChunkServer.visitReplicaReports(message, (chunkId, state) -> {
             if (state == ReplicaState.SEALED) {
                 reports.getHolders(chunkId.fileId(), chunkId.chunkIndex()).add(serverName);
+                reports.chunksByStorageId.put(getStorageId(envelope), chunkId);
             }
         });
         if (message.getSlice().getIsLast()) {
@@ -156,8 +162,9 @@ final class CompleteViewChecker {
             var otherHolders = new TreeSet<>(reports.getHolders(file.id(), chunkIndex));
             // A command on the half-open connection of a wiped server does not reach the server that took its name.
             String name = envelope.destination().getName();
-            if (Objects.equals(
-                    storageIdsByConnection.get(envelope.connectionId()), reports.storageIdsByServer.get(name))) {
+            long latestStorageId = latestStorageIdsByServer.getOrDefault(name, 0L);
+            if (latestStorageId == getStorageId(envelope)
+                    || !reports.chunksByStorageId.containsEntry(latestStorageId, new ChunkId(file.id(), chunkIndex))) {
                 otherHolders.remove(name);
             }
             checkInvariant(
