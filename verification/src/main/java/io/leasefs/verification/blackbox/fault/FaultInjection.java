@@ -48,6 +48,7 @@ final class FaultInjection {
 
     void injectFault(FaultType type) throws IOException, InterruptedException {
         List<LocalNode> metadataServers = cluster.getMetadataServers();
+        var procedure = new OperatorProcedure(proxiedCluster, random, duration, log);
         switch (type) {
             case KILL_LEADER -> killNodes(List.of(proxiedCluster.waitForLeader()));
             case KILL_METADATA_SERVERS -> killNodes(pickNodes(metadataServers, metadataServers.size()));
@@ -77,6 +78,11 @@ final class FaultInjection {
             }
             case BLOCK_RANDOM_LINKS ->
                 blockLinks("random directions", _ -> random.nextDouble() < BLOCKED_LINK_FRACTION);
+            case TRANSFER_LEADERSHIP -> procedure.transferLeadership();
+            case SET_MEMBERS -> procedure.shrinkAndGrowGroup(shuffleNodes(metadataServers));
+            case REBALANCE ->
+                procedure.drainAndRebalance(
+                        shuffleNodes(cluster.getChunkServers()).getFirst());
         }
         log.accept("undone");
     }
@@ -170,7 +176,7 @@ final class FaultInjection {
     }
 
     /** Deletes the data directory, and moves the copy there if one was made. */
-    private static void replaceDataDirectory(LocalNode node) throws IOException {
+    static void replaceDataDirectory(LocalNode node) throws IOException {
         MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
         if (Files.exists(getCopyPath(node))) {
             Files.move(getCopyPath(node), node.getDataDirectory());

@@ -21,7 +21,10 @@ public enum FaultType {
     ISOLATE_LEADER_FROM_FOLLOWERS(Target.NETWORK),
     ISOLATE_CLIENT(Target.NETWORK),
     PARTITION_HALVES(Target.NETWORK),
-    BLOCK_RANDOM_LINKS(Target.NETWORK);
+    BLOCK_RANDOM_LINKS(Target.NETWORK),
+    TRANSFER_LEADERSHIP(Target.METADATA),
+    SET_MEMBERS(Target.METADATA),
+    REBALANCE(Target.CHUNK);
 
     /** What a fault controls. Faults overlap in time only if they share no target. */
     enum Target {

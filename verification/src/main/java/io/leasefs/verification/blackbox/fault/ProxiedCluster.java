@@ -1,6 +1,9 @@
 package io.leasefs.verification.blackbox.fault;
 
+import static java.util.stream.Collectors.joining;
+
 import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.cluster.PortRange;
@@ -24,6 +27,7 @@ import java.util.Optional;
  */
 public final class ProxiedCluster implements AutoCloseable {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
+    private static final String OPERATOR_HOSTS_FILE_NAME = "operator.hosts";
 
     private final LocalCluster cluster;
     private final LinkProxy proxy;
@@ -38,6 +42,11 @@ public final class ProxiedCluster implements AutoCloseable {
                 writeHostsFile(index);
             }
             replaceAddresses(cluster.getClientConfigFile());
+            Files.write(
+                    cluster.getDirectory().resolve(OPERATOR_HOSTS_FILE_NAME),
+                    nodes.stream()
+                            .map(node -> PortRange.LOOPBACK_HOST + " " + getHostName(node))
+                            .toList());
             proxy = new LinkProxy(
                     nodes.stream().map(node -> parsePort(node.getAddress())).toList(), nodes.size() + clientCount);
         } catch (IOException e) {
@@ -57,6 +66,33 @@ public final class ProxiedCluster implements AutoCloseable {
     /** Returns the proxy address at which a client reaches the node that advertises {@code address}. */
     public String resolveAddress(int clientIndex, String address) {
         return LinkProxy.getSourceHost(cluster.getNodes().size() + clientIndex) + ":" + parsePort(address);
+    }
+
+    static String getAdvertisedAddress(LocalNode node) {
+        return getHostName(node) + ":" + parsePort(node.getAddress());
+    }
+
+    static String joinAddresses(List<LocalNode> nodes) {
+        return nodes.stream().map(ProxiedCluster::getAdvertisedAddress).collect(joining(","));
+    }
+
+    /** Sets {@code metadata.addresses} for the next start of {@code node}. */
+    static void writeMemberAddresses(LocalNode node, List<LocalNode> members) throws IOException {
+        String text = Files.readString(node.getConfigFile());
+        Files.writeString(
+                node.getConfigFile(), text.replaceFirst("(?<=metadata\\.addresses=).*", joinAddresses(members)));
+    }
+
+    /** Starts {@code leasefs admin arguments}, which bypasses the proxy. Its stderr goes to its stdout. */
+    Process startAdminCommand(String... arguments) throws IOException {
+        ProcessBuilder builder = Launcher.createProcessBuilder(
+                "--config", cluster.getClientConfigFile().toString(), "admin");
+        builder.command().addAll(List.of(arguments));
+        // The launcher splits this variable at spaces, so the path is relative to the working directory.
+        builder.environment().put("LEASEFS_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + OPERATOR_HOSTS_FILE_NAME);
+        return builder.directory(cluster.getDirectory().toFile())
+                .redirectErrorStream(true)
+                .start();
     }
 
     ClusterStatus waitForLeaderStatus() throws IOException {
@@ -114,7 +150,7 @@ public final class ProxiedCluster implements AutoCloseable {
     private void replaceAddresses(Path configFile) throws IOException {
         String text = Files.readString(configFile);
         for (LocalNode node : cluster.getNodes()) {
-            text = text.replace(node.getAddress(), getHostName(node) + ":" + parsePort(node.getAddress()));
+            text = text.replace(node.getAddress(), getAdvertisedAddress(node));
         }
         Files.writeString(configFile, text);
     }
