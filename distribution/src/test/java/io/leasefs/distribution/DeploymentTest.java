@@ -146,6 +146,7 @@ class DeploymentTest {
     private static void writeConfigFile(String role, String host) throws IOException {
         String text = Files.readString(installation.home.resolve("etc/" + role + ".properties"))
                 .replaceAll("(address|name)=\\w+-1", "$1=" + host)
+                .replaceAll("0\\.0\\.0\\.0:74\\d\\d", getAddress(host))
                 .replaceAll("/var/lib/leasefs|/mnt", host);
         Files.writeString(
                 directory.resolve(host + ".properties"),
