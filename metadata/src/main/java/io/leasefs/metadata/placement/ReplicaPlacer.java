@@ -58,7 +58,9 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
             Predicate<C> isBusy,
             RandomGenerator random) {
         return pool.selectCandidate(random, candidate -> {
-            if (holders.contains(candidate) || !isAllowed.test(candidate)) {
+            if (holders.contains(candidate)
+                    || countInDomain(holders, candidate) >= Protocols.REPLICA_COUNT
+                    || !isAllowed.test(candidate)) {
                 return CandidatePool.EXCLUDED;
             }
             return (isSuspect.test(candidate) ? 2 * (holders.size() + 1) : 0)

@@ -277,7 +277,10 @@ final class ChunkReconciler {
     }
 
     private void updateQueue(ChunkId chunkId, SealedChunkCensus census, boolean mayCopy) {
-        if (census.currentHolders.size() == census.requiredCount && census.drainingHolders.isEmpty()) {
+        boolean needsOtherDomain = needsOtherDomain(census.currentHolders);
+        if (census.currentHolders.size() == census.requiredCount
+                && census.drainingHolders.isEmpty()
+                && !needsOtherDomain) {
             queue.removeChunk(chunkId);
             return;
         }
@@ -292,12 +295,26 @@ final class ChunkReconciler {
                 holders.add(holder);
             }
         }
-        boolean needsCopy = holders.size() < census.requiredCount && (entry == null || nowNanos >= entry.graceEndNanos);
+        boolean needsCopy = (holders.size() < census.requiredCount || needsOtherDomain)
+                && (entry == null || nowNanos >= entry.graceEndNanos);
         int level = Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
         entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
         if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
             startCopy(chunkId, census, holders, entry.copyAttempts);
         }
+    }
+
+    /**
+     * A chunk that was placed while only one failure domain responded gets a fourth replica in another. One of the first
+     * three is then the surplus.
+     */
+    private boolean needsOtherDomain(List<ReportStream> holders) {
+        return holders.size() >= Protocols.REPLICA_COUNT
+                && holders.stream()
+                        .allMatch(holder -> holder.getServer()
+                                .getFailureDomain()
+                                .equals(holders.getFirst().getServer().getFailureDomain()))
+                && scope.directory().hasSeveralDomains();
     }
 
     private void startCopy(

@@ -80,6 +80,14 @@ final class FileLocations {
                 && needsReplicas(chunkIndex);
     }
 
+    /** Returns whether the replicas of a {@linkplain #isFullyReplicated fully replicated} chunk share one domain. */
+    boolean isInOneDomain(int chunkIndex, int[] domainNumbersBySlot) {
+        long word = getWord(chunkIndex);
+        int domainNumber = domainNumbersBySlot[unpackSlot(word, 0)];
+        return domainNumbersBySlot[unpackSlot(word, SLOT_BITS)] == domainNumber
+                && domainNumbersBySlot[unpackSlot(word, 2 * SLOT_BITS)] == domainNumber;
+    }
+
     /** Returns whether a sealed replica matches the log. Any version matches a deleted file. */
     boolean matchesReplica(int chunkIndex, long version) {
         if (extents == null) {

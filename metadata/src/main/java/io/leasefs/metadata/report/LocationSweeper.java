@@ -43,6 +43,7 @@ public final class LocationSweeper {
 
     private final EventLoop loop;
     private final Executor workerPool;
+    private final ServerDirectory directory;
     private final SlotTable slots;
     private final LocationTable locations;
     private @Nullable FindingListener listener;
@@ -53,6 +54,7 @@ public final class LocationSweeper {
     public LocationSweeper(EventLoop loop, Executor workerPool, ServerDirectory directory, ReplicaIndex replicas) {
         this.loop = loop;
         this.workerPool = workerPool;
+        this.directory = directory;
         this.slots = directory.slots;
         this.locations = replicas.locations;
     }
@@ -126,6 +128,8 @@ public final class LocationSweeper {
         private final BitSet servingSlots =
                 slots.selectSlots(server -> server.isMember() && !server.isDecommissioned());
         private final boolean collectsFindings = listener != null;
+        private final boolean checksDomains = collectsFindings && directory.hasSeveralDomains();
+        private final int[] domainNumbers = slots.numberDomains();
         private final IntArrayList chunkSlots = new IntArrayList();
         private int nextShardIndex;
         private long[] fileIds = LongArrays.EMPTY_ARRAY;
@@ -153,11 +157,17 @@ public final class LocationSweeper {
             return findings;
         }
 
+        /** A slot may have been allocated after the start of the sweep. */
+        private int getDomainNumber(int slot) {
+            return slot < domainNumbers.length ? domainNumbers[slot] : SlotTable.NO_SLOT;
+        }
+
         private void scanFile(long fileId, FileLocations file, Findings findings) {
             int chunkLimit = file.getChunkLimit();
             findings.scannedChunkCount += chunkLimit;
             for (int chunkIndex = 0; chunkIndex < chunkLimit; chunkIndex++) {
-                if (file.isFullyReplicated(chunkIndex, servingSlots)) {
+                if (file.isFullyReplicated(chunkIndex, servingSlots)
+                        && !(checksDomains && file.isInOneDomain(chunkIndex, domainNumbers))) {
                     continue;
                 }
                 file.removeReplicas(chunkIndex, isSlotRetired, chunkSlots);
@@ -166,12 +176,14 @@ public final class LocationSweeper {
                 }
                 int replicaCount = 0;
                 boolean mustMove = false;
+                boolean isInOneDomain = checksDomains && !chunkSlots.isEmpty();
                 for (int index = 0; index < chunkSlots.size(); index++) {
                     replicaCount += nonMemberSlots.get(chunkSlots.getInt(index)) ? 0 : 1;
+                    isInOneDomain &= getDomainNumber(chunkSlots.getInt(index)) == getDomainNumber(chunkSlots.getInt(0));
                     mustMove |= decommissionedSlots.get(chunkSlots.getInt(index));
                 }
                 int expectedCount = file.needsReplicas(chunkIndex) ? Protocols.REPLICA_COUNT : 0;
-                if (replicaCount != expectedCount || mustMove) {
+                if (replicaCount != expectedCount || mustMove || isInOneDomain) {
                     findings.chunkIds.add(new ChunkId(fileId, chunkIndex));
                     findings.missingCounts.add(expectedCount - replicaCount);
                 }

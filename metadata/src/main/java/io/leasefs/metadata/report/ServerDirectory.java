@@ -25,6 +25,7 @@ public final class ServerDirectory {
     private @Nullable ReplicaPlacer<ServerState> placer;
 
     private @Nullable BitSet responsiveMemberSlots;
+    private @Nullable Boolean hasSeveralDomains;
 
     public ServerDirectory(ChunkServerTable registrations, long chunkSizeBytes, LocationStore store) {
         this.slots = store.slots;
@@ -68,6 +69,20 @@ public final class ServerDirectory {
         return placer;
     }
 
+    /** Returns whether the members in service, silent ones included, are in more than one failure domain. */
+    public boolean hasSeveralDomains() {
+        if (hasSeveralDomains == null) {
+            hasSeveralDomains = servers.values().stream()
+                    .filter(server -> server.isMember() && !server.isDecommissioned())
+                    .map(ServerState::getFailureDomain)
+                    .distinct()
+                    .skip(1)
+                    .findAny()
+                    .isPresent();
+        }
+        return hasSeveralDomains;
+    }
+
     BitSet getResponsiveMemberSlots() {
         if (responsiveMemberSlots == null) {
             responsiveMemberSlots = slots.selectSlots(server -> server.isResponsive && server.isMember());
@@ -76,6 +91,7 @@ public final class ServerDirectory {
     }
 
     private void invalidateCaches() {
+        hasSeveralDomains = null;
         placer = null;
         responsiveMemberSlots = null;
     }

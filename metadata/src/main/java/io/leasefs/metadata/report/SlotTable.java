@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,19 @@ final class SlotTable {
             }
         }
         return slots;
+    }
+
+    /** Returns a number for each slot in use, which is equal for the servers of one failure domain. */
+    int[] numberDomains() {
+        var numbersByDomain = new HashMap<String, Integer>();
+        var domainNumbers = new int[streamsBySlot.size()];
+        for (ReportStream stream : streamsBySlot) {
+            if (stream != null) {
+                domainNumbers[stream.slot] =
+                        numbersByDomain.computeIfAbsent(stream.getServer().getFailureDomain(), _ -> stream.slot);
+            }
+        }
+        return domainNumbers;
     }
 
     boolean hasRetiredSlots() {
