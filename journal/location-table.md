@@ -44,7 +44,5 @@ dependent cache misses per replica: key, value, entry, array header, word. Split
 loop and an update loop lets the misses of different replicas overlap, and is about twice as fast. Transparent huge pages
 gave 11.9 s against 13.1 s for 93.6 M replicas in one pair of runs, which is within the noise.
 
-The 30 s target is not met by these figures, and the last version has not run on an idle machine.
-
-Not tried: a page of entries indexed by file id in place of the hash map, and one array per page of files. Together they
-would remove three of the five misses.
+These figures miss the 30 s target. [cold-start.md](cold-start.md) continues with real processes, pages of files and
+merged slices.
