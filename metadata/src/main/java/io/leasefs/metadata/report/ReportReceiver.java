@@ -261,6 +261,7 @@ public final class ReportReceiver {
 
     private void startSlice(ReportStream stream, SealedSlice slice) {
         stream.getServer().isSliceInFlight = true;
+        slicePuller.recordArrival(stream);
         var cursor = new SliceCursor(slice, stream.slot);
         sliceQueue.submitSlice(
                 cursor, slicePuller.getPullCount(), () -> finishSlice(stream, slice.getIsLast(), cursor));

@@ -36,7 +36,7 @@ final class SliceQueue {
     /**
      * Has a worker apply the slice of {@code cursor}, and then runs {@code callback} on the loop.
      *
-     * @param pullCount the slices that are pulled and not yet applied
+     * @param pullCount how many slices can be pulled and unapplied at once
      */
     void submitSlice(SliceCursor cursor, int pullCount, Runnable callback) {
         queuedSlices.add(new QueuedSlice(cursor, callback));

@@ -29,7 +29,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +58,7 @@ final class ControlPlane implements AutoCloseable {
     private final List<Acceptor<?, ?>> acceptors = new ArrayList<>();
     private final Set<ManagedChannel> channels = ConcurrentHashMap.newKeySet();
 
-    private @Nullable EventLoopGroup ioGroup;
+    private final Map<String, EventLoopGroup> ioGroupsByName = new HashMap<>();
     private @Nullable Server server;
 
     ControlPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets) {
@@ -91,10 +93,13 @@ final class ControlPlane implements AutoCloseable {
         var credentials = tlsContext == null
                 ? InsecureServerCredentials.create()
                 : NettySslContextServerCredentials.create(tlsContext);
+        EventLoopGroup ioGroup = getIoGroup(
+                "leasefs-control",
+                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
                 .channelFactory(unauthenticatedSockets::createServerChannel)
-                .bossEventLoopGroup(getIoGroup())
-                .workerEventLoopGroup(getIoGroup())
+                .bossEventLoopGroup(ioGroup)
+                .workerEventLoopGroup(ioGroup)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -131,9 +136,10 @@ final class ControlPlane implements AutoCloseable {
         return channels.size();
     }
 
+    /** Shared channels have their own thread, so that thousands of accepted sockets do not delay them. */
     ManagedChannel createSharedChannel(String address) {
         var reconnector = new Reconnector();
-        ManagedChannel channel = createChannelBuilder(address, getIoGroup())
+        ManagedChannel channel = createChannelBuilder(address, getIoGroup("leasefs-peer", 1))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveWithoutCalls(true)
@@ -149,10 +155,10 @@ final class ControlPlane implements AutoCloseable {
     public void close() {
         channels.forEach(ManagedChannel::shutdownNow);
         Server closingServer;
-        EventLoopGroup closingGroup;
+        List<EventLoopGroup> closingGroups;
         synchronized (this) {
             closingServer = server;
-            closingGroup = ioGroup;
+            closingGroups = List.copyOf(ioGroupsByName.values());
         }
         long timeoutSeconds = NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS;
         try {
@@ -162,7 +168,7 @@ final class ControlPlane implements AutoCloseable {
         } catch (InterruptedException error) {
             Thread.currentThread().interrupt();
         }
-        if (closingGroup != null) {
+        for (EventLoopGroup closingGroup : closingGroups) {
             closingGroup
                     .shutdownGracefully(0, timeoutSeconds, TimeUnit.SECONDS)
                     .awaitUninterruptibly(timeoutSeconds, TimeUnit.SECONDS);
@@ -194,14 +200,11 @@ final class ControlPlane implements AutoCloseable {
                         PeerAuthenticator.createClientInterceptor(security));
     }
 
-    private synchronized EventLoopGroup getIoGroup() {
-        if (ioGroup == null) {
-            ioGroup = new MultiThreadIoEventLoopGroup(
-                    Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-                    new DefaultThreadFactory("leasefs-control", true),
-                    Sockets.createIoFactory());
-        }
-        return ioGroup;
+    private synchronized EventLoopGroup getIoGroup(String name, int threadCount) {
+        return ioGroupsByName.computeIfAbsent(
+                name,
+                key -> new MultiThreadIoEventLoopGroup(
+                        threadCount, new DefaultThreadFactory(name, true), Sockets.createIoFactory()));
     }
 
     /** Makes a call on a failed channel connect again at once, instead of failing until gRPC's back-off ends. */
