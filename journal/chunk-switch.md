@@ -94,3 +94,8 @@ earlier runs had no prefill. A prefill raises a writer's rate estimate, so it ho
 sets of three servers. A kill breaks one set. The survivors are enough in number, so none is added, and a pause of one of
 their servers leaves no better reserve. A late writer asked for four reserves in all, which it already had. It now asks
 for two more than it had. One run of that sequence then gave 252 ms.
+
+## In a large cluster
+
+The direct pings and queries above were later replaced by probes that pass down the pipeline, and a random delay before
+replacements returned. [many-machines.md](many-machines.md) says why.
