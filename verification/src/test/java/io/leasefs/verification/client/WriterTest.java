@@ -107,10 +107,12 @@ class WriterTest extends SimulatedClientFixture {
         assertContent(PATH, 2000);
     }
 
-    @Test
-    void leavesPausedMemberThatIsInEveryOneOfManyReserves() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void leavesPausedMemberThatIsInEveryOneOfManyReserves(int pauseDelaySeconds) throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         breakEverySecondOfManyReserves(writer);
+        cluster.runFor(Duration.ofSeconds(pauseDelaySeconds));
 
         cluster.getPipeline(PATH).get(1).pauseProcess();
         writeNext(writer, 10);
