@@ -3,9 +3,9 @@ package io.leasefs.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import io.leasefs.metadata.backup.BackupFile;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.raft.BackupFile;
 import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
 import io.leasefs.metadata.raft.RaftEditLog;

@@ -2,7 +2,6 @@ package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
-import io.leasefs.metadata.backup.BackupService;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.log.EditLog;
@@ -47,7 +46,6 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
     private final Network network;
     private final EditLog editLog;
     private final MetadataSettings settings;
-    private final BackupService backups;
     private final AccessFilter accessFilter;
     private MetadataState state = MetadataState.createEmpty();
     private LocationStore locations = new LocationStore();
@@ -67,7 +65,6 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
         this.network = network;
         this.editLog = editLog;
         this.settings = settings;
-        backups = new BackupService(loop, workerPool);
         this.accessFilter = new AccessFilter(secrets, this::getState, this::confirmState, this::handleRequest);
     }
 
@@ -168,7 +165,7 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
             editLog.overrideVoteGate();
             callback.accept(Responses.SUCCESS);
         } else if (request.getAdmin().getReadBackup().getOffset() != 0) {
-            backups.readPart(request.getAdmin().getReadBackup(), callback);
+            editLog.readBackupPart(request.getAdmin().getReadBackup(), callback);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
         } else if (request.getAdmin().hasReadBackup()) {
@@ -188,7 +185,7 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
         currentLeader.awaitReadBarrier(isConfirmed -> {
             if (isConfirmed) {
                 StateSnapshot snapshot = state.takeBackupSnapshot();
-                backups.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
+                editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
             } else {
                 callback.accept(Responses.NOT_LEADER);
             }

@@ -1,7 +1,7 @@
 package io.leasefs.cli.admin;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.backup.BackupFile;
+import io.leasefs.metadata.raft.BackupFile;
 import io.leasefs.metadata.raft.DurableFiles;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ReadBackup;

@@ -1,10 +1,12 @@
 package io.leasefs.metadata.log;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.ReadBackup;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -51,4 +53,9 @@ public interface EditLog {
 
     /** Calls back once this leader has committed {@code addresses}. After a failure the change may still commit. */
     void setMembers(List<String> addresses, Consumer<MetadataResponse> callback);
+
+    /** Ends any earlier backup, and answers with the first part of {@code image}. */
+    void startBackup(ReadBackup request, FrozenImage image, Consumer<MetadataResponse> callback);
+
+    void readBackupPart(ReadBackup request, Consumer<MetadataResponse> callback);
 }

@@ -12,6 +12,7 @@ import io.grpc.ServerServiceDefinition;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -21,6 +22,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
 
     private final MemberContext context;
     private final MemberService service;
+    private final BackupService backups;
     private final ReadBarrierBatcher readBarriers;
     private volatile @Nullable RaftMember member;
 
@@ -75,6 +78,7 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     RaftEditLog(MemberContext context) {
         this.context = context;
         service = new MemberService(context);
+        backups = new BackupService(context.loop());
         readBarriers = new ReadBarrierBatcher(context.loop(), this::requestReadIndex);
     }
 
@@ -190,6 +194,16 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     public void setMembers(List<String> addresses, Consumer<MetadataResponse> callback) {
         startGroupTask(
                 administrator -> administrator.setMembers(MetadataNodeConfig.validateMembers(addresses)), callback);
+    }
+
+    @Override
+    public void startBackup(ReadBackup request, FrozenImage image, Consumer<MetadataResponse> callback) {
+        context.loop().execute(() -> backups.startBackup(request, image, callback));
+    }
+
+    @Override
+    public void readBackupPart(ReadBackup request, Consumer<MetadataResponse> callback) {
+        context.loop().execute(() -> backups.readPart(request, callback));
     }
 
     private interface GroupTask {

@@ -84,8 +84,12 @@ final class RaftMember implements AutoCloseable {
         List<String> storedMembers = Memberships.listAddresses(membership);
         if (!state.isIncomplete() && contradictsConfiguration(storedMembers)) {
             close();
-            throw new IOException("data directory %s belongs to the group %s, not to the metadata addresses %s"
-                    .formatted(context.dataDirectory(), String.join(",", storedMembers), context.memberAddresses()));
+            throw new IOException(
+                    "data directory %s belongs to the group %s, not to the metadata addresses %s. If that group is current, set metadata.addresses to it; otherwise start with --format on an empty directory."
+                            .formatted(
+                                    context.dataDirectory(),
+                                    String.join(",", storedMembers),
+                                    context.memberAddresses()));
         }
     }
 

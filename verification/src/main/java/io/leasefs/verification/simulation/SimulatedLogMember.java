@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -14,6 +15,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.ReadBackup;
 import io.leasefs.verification.simulation.SimulatedLogGroup.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -261,13 +263,27 @@ public final class SimulatedLogMember {
 
         @Override
         public void transferLeadership(String address, Consumer<MetadataResponse> callback) {
-            setMembers(List.of(), callback);
+            refuseCommand(callback);
         }
 
         @Override
         public void setMembers(List<String> addresses, Consumer<MetadataResponse> callback) {
-            loop.execute(() -> callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
-                    ErrorCode.INVALID_ARGUMENT, "the simulation chooses the members and the leader"))));
+            refuseCommand(callback);
+        }
+
+        @Override
+        public void startBackup(ReadBackup request, FrozenImage image, Consumer<MetadataResponse> callback) {
+            refuseCommand(callback);
+        }
+
+        @Override
+        public void readBackupPart(ReadBackup request, Consumer<MetadataResponse> callback) {
+            refuseCommand(callback);
+        }
+
+        private void refuseCommand(Consumer<MetadataResponse> callback) {
+            loop.execute(() -> callback.accept(Responses.wrapFailure(
+                    LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the command needs a real log"))));
         }
 
         @Override

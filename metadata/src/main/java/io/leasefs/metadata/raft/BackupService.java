@@ -1,4 +1,4 @@
-package io.leasefs.metadata.backup;
+package io.leasefs.metadata.raft;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,12 +31,10 @@ public final class BackupService {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final EventLoop loop;
-    private final Executor workerPool;
     private @Nullable Transfer transfer;
 
-    public BackupService(EventLoop loop, Executor workerPool) {
+    public BackupService(EventLoop loop) {
         this.loop = loop;
-        this.workerPool = workerPool;
     }
 
     /** Ends any earlier backup, and answers {@code request} with the first part of {@code image}. */
@@ -66,7 +63,7 @@ public final class BackupService {
         current.isReading = true;
         current.idleTimer.cancel();
         current.idleTimer = scheduleTimeout();
-        workerPool.execute(() -> {
+        Thread.startVirtualThread(() -> {
             MetadataResponse response = readBytes(current.input);
             loop.execute(() -> {
                 current.isReading = false;

@@ -1,4 +1,4 @@
-package io.leasefs.metadata.backup;
+package io.leasefs.metadata.raft;
 
 import io.leasefs.metadata.image.ImageReader;
 import java.io.BufferedInputStream;

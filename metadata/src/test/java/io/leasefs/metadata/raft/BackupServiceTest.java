@@ -1,4 +1,4 @@
-package io.leasefs.metadata.backup;
+package io.leasefs.metadata.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +20,7 @@ class BackupServiceTest {
     private final EventLoopPool loopPool = new EventLoopPool("test-loop", 1);
 
     private final EventLoop loop = loopPool.getLoops().getFirst();
-    private final BackupService service = new BackupService(loop, Thread::startVirtualThread);
+    private final BackupService service = new BackupService(loop);
     private final Semaphore releasedImages = new Semaphore(0);
     private final byte[] image = new byte[5 << 20];
 
