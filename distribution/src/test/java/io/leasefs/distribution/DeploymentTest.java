@@ -150,7 +150,10 @@ class DeploymentTest {
                 .replaceAll("/var/lib/leasefs|/mnt", host);
         Files.writeString(
                 directory.resolve(host + ".properties"),
-                EXAMPLE_ADDRESS.matcher(text).replaceAll(match -> getAddress(match.group(1))));
+                EXAMPLE_ADDRESS
+                        .matcher(text)
+                        .replaceAll(match -> getAddress(match.group(1)))
+                        .replace("monitoring.address=127.0.0.1", "monitoring.address=127.0.0.2"));
     }
 
     private static String getAddress(String host) {

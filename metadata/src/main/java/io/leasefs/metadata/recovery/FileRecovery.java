@@ -131,7 +131,10 @@ final class FileRecovery {
         if (decision == null || !isWaiting()) {
             return null;
         }
-        String acceptLoss = "`leasefs admin accept-data-loss " + path + "` closes the file with the available bytes.";
+        // An operator may paste the command into a shell.
+        String argument = path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
+        String acceptLoss =
+                "`leasefs admin accept-data-loss " + argument + "` closes the file with the available bytes.";
         return switch (decision) {
             case AwaitMembers(int chunkIndex) ->
                 createAlert(

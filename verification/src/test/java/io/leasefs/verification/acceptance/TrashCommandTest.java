@@ -3,12 +3,21 @@ package io.leasefs.verification.acceptance;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.RetentionPolicies;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +97,39 @@ final class TrashCommandTest {
                 .isEqualTo("{\"period\":\"30d\",\"directory\":\"/cameras\",\"expires_in\":\"29d\"}\n");
         runCommand("retention", "clear", "/cameras").assertSuccess();
         assertThat(runCommand("retention", "show", "/cameras").getText()).isEqualTo("period  forever\n");
+    }
+
+    @Test
+    void tokenReachesOnlyTheEntriesOfItsPrefix() throws IOException {
+        for (String path : List.of("/tenants/1/own", "/tenants/10/foreign")) {
+            writeText(path, path);
+            cluster.client().deletePath(path, false);
+        }
+        long foreignId = cluster.client()
+                .listTrashPage("/tenants/10", null)
+                .getEntries(0)
+                .getEntryId();
+        LeaseFsClient tenant = cluster.client()
+                .withToken(cluster.client()
+                        .createToken("tenant", Set.of(Permission.READ, Permission.WRITE), List.of("/tenants/1")));
+
+        assertThat(tenant.listTrashPage("/tenants/1", null).getEntriesList())
+                .extracting(TrashEntryStatus::getPath)
+                .containsExactly("/tenants/1/own");
+        for (ThrowingCallable call : List.<ThrowingCallable>of(
+                () -> tenant.listTrashPage("/tenants", null),
+                () -> tenant.emptyTrash("/tenants"),
+                () -> tenant.restorePath("/tenants/10/foreign", 0, "/tenants/1/copy"),
+                () -> tenant.restorePath("/tenants/1/own", 0, "/tenants/10/copy"),
+                () -> tenant.getRetention("/tenants/10"),
+                () -> tenant.setRetention("/tenants/1", RetentionPolicies.FOREVER))) {
+            assertThatThrownBy(call).isInstanceOf(PermissionDeniedException.class);
+        }
+        assertThatThrownBy(() -> tenant.restorePath("/tenants/1/own", foreignId, "/tenants/1/copy"))
+                .isInstanceOf(NotFoundException.class);
+
+        tenant.restorePath("/tenants/1/own");
+        assertThat(tenant.emptyTrash("/tenants/1")).isZero();
     }
 
     @Test

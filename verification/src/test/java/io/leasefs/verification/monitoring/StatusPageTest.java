@@ -164,16 +164,16 @@ final class StatusPageTest {
         }
         // A live writer would seal its chunks, and leave the recovery nothing to wait for. The runner's close kills it.
         try (var commands = new CommandRunner(cluster.nodes.getDirectory(), cluster.nodes.getClientConfigFile())) {
-            RunningCommand recorder = commands.startCommand("record", "--flush-bytes=100", "/crashed.ts");
+            RunningCommand recorder = commands.startCommand("record", "--flush-bytes=100", "/it's $(crashed)");
             recorder.writeInput(new byte[100]);
             recorder.waitForAcknowledgement(100);
         }
         for (LocalNode server : cluster.nodes.getChunkServers()) {
             server.kill();
         }
-        cluster.client.startLeaseRecovery("/crashed.ts");
+        cluster.client.startLeaseRecovery("/it's $(crashed)");
         browser.waitForText("#recoveries strong", "^1$");
-        browser.waitForText("#alerts", "The recovery of /crashed.ts waits for chunk-");
+        browser.waitForText("#alerts", "waits for chunk-.*" + Pattern.quote("accept-data-loss '/it'\\''s $(crashed)'"));
         cluster.client.runAdminCommand(AdminRequest.newBuilder()
                 .setDeclareSilentServersDead(Empty.getDefaultInstance())
                 .build());

@@ -1,0 +1,41 @@
+# Metrics and the status page
+
+## The age of a recording's last flush
+
+The leader is off the flush path, so it does not know of flushes. Only the chosen option was built.
+
+| option | cost or flaw |
+|---|---|
+| ask the heads when the page is shown | 27,000 queries per refresh for 9,000 files, and a dead head delays the page |
+| use the active leases in heartbeats | free, but a received packet is no flush: a blocked pipeline would look healthy |
+| **heads add committed flush points to their heartbeats** | two varints per file and heartbeat; accurate to 0.5 s |
+
+## Cost
+
+A head reads the clock twice per flush, records a Micrometer timer and updates one map entry. With its share of the
+heartbeat's encoding that took 237 to 269 ns of CPU, in four loops of 3 million flushes with warm caches on a busy
+machine. The copies and checksums of one flush alone take [30 µs](flush-cpu.md). No end-to-end comparison was run.
+
+Everything else is read from the node's state at a scrape. A chunk server's scrape over TLS has 88 samples, and cost the
+process 34 ms of CPU in the first hundred and 18 ms in the second, compilation included. That is 0.1% of a core at one
+scrape in 15 s, and only the reading of the counters runs on the event loop.
+
+Each scrape builds its own registry. Registered gauges would keep exporting a former leader's cluster figures.
+
+Jetty and Micrometer start only with `monitoring.address`, which the temporary clusters of tests and benchmarks omit. A
+local cluster uses each node's own port number on `127.0.0.2`, so that `--base-port` ranges do not double.
+
+## One page on every metadata server
+
+A redirect to the leader needs the other servers' monitoring addresses, asks for the password again, and leaves a wall
+display on a dead server. The serving member instead reads the others' overviews over the control port, with its node
+credentials. Open files come in pages of 64 KiB, and all viewers share one survey per second.
+
+The browser gets all rows, and filters, sorts and pages them itself, so the server has no query interface. Text is only
+assigned to `textContent`, and the page's policy requires trusted types.
+
+## What the screenshots showed
+
+- A path of 4,096 bytes passed every assertion and filled several screens. A cell now scrolls after four lines.
+- An alert's remedy held a file's path unquoted inside a command that an operator would copy. It is quoted now.
+- With silent servers, "0 chunks at risk" was misleading, and "≥ 0" meaningless. The page now says what is not counted.
