@@ -136,7 +136,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
 
     @Override
     public void onDeletedFileFound(long fileId) {
-        deletedFiles.addFile(fileId);
+        if (scope.replicas().getChunkLimit(fileId) > 0) {
+            deletedFiles.addFile(fileId);
+        }
     }
 
     public void runPeriodicWork() {
