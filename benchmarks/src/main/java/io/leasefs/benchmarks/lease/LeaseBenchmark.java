@@ -46,7 +46,7 @@ public final class LeaseBenchmark {
         }
         LeaseReport.DeathPhase death = null;
         try {
-            death = runDeathPhase(faults);
+            death = errors.isEmpty() ? runDeathPhase(faults) : null;
             load.stopLoad();
             load.verifyAndDeleteFiles();
         } catch (IOException e) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The result of {@code bench leases}. {@code death} is null if that phase failed. */
+/** The result of {@code bench leases}. {@code death} is null if either phase failed. */
 public record LeaseReport(
         boolean passed, LivePhase live, @Nullable DeathPhase death, List<String> errors) implements Report {
     /**

@@ -4,6 +4,7 @@ import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.metadata.wire.Edit;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,10 +12,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Ends the sessions that stay silent for a lease timeout of lease clock time. Renewals are not logged, so each
  * term starts by giving every session a full period. Expiry only decides when to fence; no promise depends on it.
+ *
+ * <p>After an outage all clients reconnect at once, which can take longer than a period. Nobody expires until half a
+ * period has passed in which no session returned.
  */
 public final class SessionMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(SessionMonitor.class);
     private static final int MAX_EXPIRIES_PER_TICK = 2000;
+
+    /** The lease timeouts from the start of a term for which returning sessions can delay expiry. */
+    private static final int MAX_RECONNECT_PERIOD_COUNT = 6;
 
     private final SessionTable sessions;
     private final LeaseClock clock;
@@ -24,16 +31,25 @@ public final class SessionMonitor {
     /** In ascending deadline order. */
     private final Long2LongLinkedOpenHashMap deadlinesBySessionId = new Long2LongLinkedOpenHashMap();
 
+    /** The sessions of earlier terms that have not been renewed in this one. */
+    private final LongOpenHashSet absentSessionIds = new LongOpenHashSet();
+
+    private long expiryStartNanos;
+
     public SessionMonitor(SessionTable sessions, LeaseClock clock, EditBatcher editBatcher, Duration leaseTimeout) {
         this.sessions = sessions;
         this.clock = clock;
         this.editBatcher = editBatcher;
         this.timeoutNanos = leaseTimeout.toNanos();
         renewAllSessions();
+        absentSessionIds.addAll(deadlinesBySessionId.keySet());
     }
 
     /** Starts a full period for a session, if it is open. */
     public void renewSession(long sessionId) {
+        if (absentSessionIds.remove(sessionId)) {
+            expiryStartNanos = Math.min(clock.getNanos() + timeoutNanos / 2, MAX_RECONNECT_PERIOD_COUNT * timeoutNanos);
+        }
         long deadlineNanos = clock.getNanos() + timeoutNanos;
         if (deadlinesBySessionId.get(sessionId) != deadlineNanos && sessions.hasSession(sessionId)) {
             deadlinesBySessionId.putAndMoveToLast(sessionId, deadlineNanos);
@@ -55,6 +71,9 @@ public final class SessionMonitor {
     }
 
     public void expireSessions() {
+        if (clock.getNanos() < expiryStartNanos) {
+            return;
+        }
         int expiredCount = 0;
         while (expiredCount < MAX_EXPIRIES_PER_TICK
                 && !deadlinesBySessionId.isEmpty()

@@ -7,6 +7,7 @@ import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.MessageRule;
 import io.leasefs.verification.simulation.SimulatedClient;
@@ -17,8 +18,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,6 +176,31 @@ class MetadataAccessTest extends SimulatedClientFixture {
 
         assertThat(requests).allMatch(MetadataRequest::hasRenewSessionId).hasSizeLessThan(60);
         assertThat(flushNext(writer, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void expiresNobodyWhileSessionsAreStillReturningToANewLeader() throws IOException {
+        List<SimulatedClient> clients =
+                Stream.generate(cluster::createClient).limit(10).toList();
+        for (int index = 0; index < clients.size(); index++) {
+            clients.get(index).createFile("/" + index);
+        }
+        writerClient.createFile(PATH);
+        writerClient.crashProcess();
+        clients.forEach(SimulatedClient::pauseProcess);
+        cluster.waitForLeader().crashProcess();
+
+        // The last client returns after more than three lease timeouts.
+        for (SimulatedClient returningClient : clients) {
+            cluster.runFor(
+                    ClusterOptions.DEFAULT.metadataSettings().leaseTimeout().dividedBy(3));
+            returningClient.resumeProcess();
+        }
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+
+        for (int index = 0; index < clients.size(); index++) {
+            assertThat(cluster.isFileClosed("/" + index)).isFalse();
+        }
     }
 
     @Test
