@@ -55,8 +55,9 @@ final class InodeTable {
     /** Returns a source of the present inodes in id order, which any thread may use while the table changes. */
     Supplier<Stream<Inode>> takeSnapshot() {
         snapshotCount++;
-        Page[] frozenPages = pages.values().toArray(new Page[0]);
-        return () -> streamInIdOrder(Arrays.stream(frozenPages));
+        // Unlike toArray, clone checks no element's type, which costs a cache miss per page.
+        Long2ObjectOpenHashMap<Page> frozenPages = pages.clone();
+        return () -> streamInIdOrder(frozenPages.values().stream());
     }
 
     private static Stream<Inode> streamInIdOrder(Stream<Page> pages) {

@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.SessionRecord;
 import io.leasefs.protocol.Protocols;
@@ -12,14 +13,16 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The open sessions, each with the responses to the edits that its client may still retry. */
 public final class SessionTable {
     /** In id order, in which sessions are opened and stored. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private long snapshotCount;
 
     SessionTable() {}
 
@@ -66,7 +69,7 @@ public final class SessionTable {
     }
 
     void openSession(long sessionId, ByteString ownerTokenHash) {
-        sessions.put(sessionId, new Session(ownerTokenHash));
+        sessions.put(sessionId, new Session(sessionId, ownerTokenHash, snapshotCount));
     }
 
     /** Returns whether the session was open. */
@@ -97,16 +100,18 @@ public final class SessionTable {
         MetadataResponse response = session.responses.get(requestId);
         if (response == null) {
             response = edit.get();
-            session.recordResponse(requestId, response, lowestPendingId);
+            getWritableSession(session).recordResponse(requestId, response, lowestPendingId);
         }
         return response;
     }
 
-    /** Costs time only for the sessions that made an edit since the previous call. */
+    /**
+     * Returns the records as of now, which any thread may read. They are encoded as they are read, and the first later
+     * edit of a session copies that session.
+     */
     List<SessionRecord> encodeSessions() {
-        return sessions.long2ObjectEntrySet().stream()
-                .map(entry -> entry.getValue().encodeSession(entry.getLongKey()))
-                .toList();
+        snapshotCount++;
+        return Lists.transform(Arrays.asList(sessions.values().toArray(new Session[0])), Session::encodeSession);
     }
 
     void loadSession(SessionRecord record) {
@@ -114,7 +119,7 @@ public final class SessionTable {
                 record.getRequestIdsCount() == record.getResponsesCount(),
                 "session %s has columns of different lengths",
                 record.getSessionId());
-        var session = new Session(record.getOwnerTokenHash());
+        var session = new Session(record.getSessionId(), record.getOwnerTokenHash(), snapshotCount);
         session.lowestPendingRequestId = record.getLowestPendingRequestId();
         for (int index = 0; index < record.getRequestIdsCount(); index++) {
             session.responses.put(record.getRequestIds(index), record.getResponses(index));
@@ -122,20 +127,31 @@ public final class SessionTable {
         sessions.put(record.getSessionId(), session);
     }
 
+    private Session getWritableSession(Session session) {
+        if (session.createdAtSnapshotCount == snapshotCount) {
+            return session;
+        }
+        var copy = new Session(session.id, session.ownerTokenHash, snapshotCount);
+        copy.responses.putAll(session.responses);
+        copy.lowestPendingRequestId = session.lowestPendingRequestId;
+        sessions.replace(session.id, copy);
+        return copy;
+    }
+
     private static final class Session {
         final Long2ObjectAVLTreeMap<MetadataResponse> responses = new Long2ObjectAVLTreeMap<>();
+        final long id;
         final ByteString ownerTokenHash;
+        final long createdAtSnapshotCount;
         long lowestPendingRequestId;
 
-        @Nullable
-        SessionRecord cachedRecord;
-
-        Session(ByteString ownerTokenHash) {
+        Session(long id, ByteString ownerTokenHash, long createdAtSnapshotCount) {
+            this.id = id;
+            this.createdAtSnapshotCount = createdAtSnapshotCount;
             this.ownerTokenHash = ownerTokenHash;
         }
 
         void recordResponse(long requestId, MetadataResponse response, long lowestPendingId) {
-            cachedRecord = null;
             responses.put(requestId, response);
             lowestPendingRequestId = Math.max(lowestPendingRequestId, lowestPendingId);
             while (responses.firstLongKey() < lowestPendingRequestId) {
@@ -143,17 +159,14 @@ public final class SessionTable {
             }
         }
 
-        SessionRecord encodeSession(long sessionId) {
-            if (cachedRecord == null) {
-                cachedRecord = SessionRecord.newBuilder()
-                        .setSessionId(sessionId)
-                        .setOwnerTokenHash(ownerTokenHash)
-                        .setLowestPendingRequestId(lowestPendingRequestId)
-                        .addAllRequestIds(responses.keySet())
-                        .addAllResponses(responses.values())
-                        .build();
-            }
-            return cachedRecord;
+        SessionRecord encodeSession() {
+            return SessionRecord.newBuilder()
+                    .setSessionId(id)
+                    .setOwnerTokenHash(ownerTokenHash)
+                    .setLowestPendingRequestId(lowestPendingRequestId)
+                    .addAllRequestIds(responses.keySet())
+                    .addAllResponses(responses.values())
+                    .build();
         }
     }
 }
