@@ -1,9 +1,13 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.common.primitives.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +21,7 @@ import java.util.TreeMap;
  */
 public final class DirectoryIndex {
     private static final int MAX_LEAF_SIZE = 64;
+    private static final Charset CESU_8 = Charset.forName("CESU-8");
 
     /** Invariant: no leaf is empty, and each holds the names from its key up to the next key. */
     private final TreeMap<String, Leaf> leaves = new TreeMap<>();
@@ -88,18 +93,20 @@ public final class DirectoryIndex {
 
     private static final class Leaf {
         final LongArrayList ids = new LongArrayList(1);
-        private final StringBuilder names = new StringBuilder();
+        private byte[] names = new byte[0];
 
         /** The offset of each name in {@code names}, and then the end of the last. */
         private final IntArrayList offsets = IntArrayList.of(0);
 
         /** Returns the index of {@code name}, or its insertion index as {@link java.util.Arrays#binarySearch} encodes it. */
         int searchName(String name) {
+            byte[] key = encodeName(name);
             int lowIndex = 0;
             int highIndex = ids.size() - 1;
             while (lowIndex <= highIndex) {
                 int index = (lowIndex + highIndex) >>> 1;
-                int order = compareName(index, name);
+                int order = Arrays.compareUnsigned(
+                        names, offsets.getInt(index), offsets.getInt(index + 1), key, 0, key.length);
                 if (order == 0) {
                     return index;
                 } else if (order < 0) {
@@ -111,17 +118,10 @@ public final class DirectoryIndex {
             return -lowIndex - 1;
         }
 
-        private int compareName(int index, String name) {
-            int startOffset = offsets.getInt(index);
-            int length = offsets.getInt(index + 1) - startOffset;
-            int commonLength = Math.min(length, name.length());
-            for (int offset = 0; offset < commonLength; offset++) {
-                int difference = names.charAt(startOffset + offset) - name.charAt(offset);
-                if (difference != 0) {
-                    return difference;
-                }
-            }
-            return length - name.length();
+        /** CESU-8 sorts as UTF-16 does. For ASCII it equals UTF-8, whose encoder is far faster. */
+        private static byte[] encodeName(String name) {
+            byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+            return bytes.length == name.length() ? bytes : name.getBytes(CESU_8);
         }
 
         LongIterator iterateIdsAfter(String name) {
@@ -129,26 +129,31 @@ public final class DirectoryIndex {
         }
 
         String getName(int index) {
-            return names.substring(offsets.getInt(index), offsets.getInt(index + 1));
+            int startOffset = offsets.getInt(index);
+            return new String(names, startOffset, offsets.getInt(index + 1) - startOffset, CESU_8);
         }
 
         void insertChild(int index, String name, long id) {
+            byte[] key = encodeName(name);
+            int offset = offsets.getInt(index);
+            names = Bytes.ensureCapacity(names, getEndOffset() + key.length, getEndOffset() / 4);
+            System.arraycopy(names, offset, names, offset + key.length, getEndOffset() - offset);
+            System.arraycopy(key, 0, names, offset, key.length);
             ids.add(index, id);
-            names.insert(offsets.getInt(index), name);
-            offsets.add(index, offsets.getInt(index));
-            shiftOffsets(index + 1, name.length());
+            offsets.add(index, offset);
+            shiftOffsets(index + 1, key.length);
         }
 
         void removeChildren(int startIndex, int endIndex) {
             int startOffset = offsets.getInt(startIndex);
             int endOffset = offsets.getInt(endIndex);
             ids.removeElements(startIndex, endIndex);
-            names.delete(startOffset, endOffset);
+            System.arraycopy(names, endOffset, names, startOffset, getEndOffset() - endOffset);
             offsets.removeElements(startIndex, endIndex);
             shiftOffsets(startIndex, startOffset - endOffset);
             if (ids.size() <= ids.elements().length / 2) {
                 ids.trim();
-                names.trimToSize();
+                names = Arrays.copyOf(names, getEndOffset());
                 offsets.trim();
             }
         }
@@ -158,11 +163,15 @@ public final class DirectoryIndex {
             int startIndex = ids.size() / 2;
             int startOffset = offsets.getInt(startIndex);
             upperLeaf.ids.addAll(ids.subList(startIndex, ids.size()));
-            upperLeaf.names.append(names.substring(startOffset));
+            upperLeaf.names = Arrays.copyOfRange(names, startOffset, getEndOffset());
             upperLeaf.offsets.addAll(offsets.subList(startIndex + 1, offsets.size()));
             upperLeaf.shiftOffsets(1, -startOffset);
             removeChildren(startIndex, ids.size());
             return upperLeaf;
+        }
+
+        private int getEndOffset() {
+            return offsets.topInt();
         }
 
         private void shiftOffsets(int startIndex, int distance) {
