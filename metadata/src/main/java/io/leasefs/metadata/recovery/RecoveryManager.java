@@ -6,6 +6,7 @@ import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -33,6 +34,7 @@ public final class RecoveryManager {
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final CopyScheduler copies;
+    private final PacedWork polls;
     private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
     private final LongLinkedOpenHashSet readyFileIds = new LongLinkedOpenHashSet();
     private final Long2ObjectLinkedOpenHashMap<Consumer<MetadataResponse>> operatorCallbacks =
@@ -46,6 +48,7 @@ public final class RecoveryManager {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.copies = copies;
+        polls = new PacedWork(scope.loop(), this::pollFiles);
         for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
             onFileChanged(fileId, scope.state().getNamespace().findFile(fileId));
         }
@@ -93,11 +96,16 @@ public final class RecoveryManager {
     }
 
     public void runPeriodicWork() {
-        for (int count = Math.min(recoveries.size(), MAX_POLLED_FILES_PER_TICK); count > 0; count--) {
+        polls.handleItems(Math.min(recoveries.size(), MAX_POLLED_FILES_PER_TICK));
+    }
+
+    private boolean pollFiles(int maxCount) {
+        for (int count = Math.min(recoveries.size(), maxCount); count > 0; count--) {
             long fileId = recoveries.firstLongKey();
             recoveries.getAndMoveToLast(fileId);
             markReady(fileId);
         }
+        return !isClosed;
     }
 
     /** Closes a file that is in recovery with the bytes that are available, and then calls back. */
