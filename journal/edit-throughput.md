@@ -1,0 +1,84 @@
+# Edits at full size: checkpoints and peak rates
+
+## Problem
+
+At 20,000 edits/s on 5.2 M files and 312 M chunks, p99 latency must stay within 25 ms and no gap may exceed 100 ms. The
+peak must be 80,000 edits/s, and three times HDFS. The full-size runs used three metadata servers on virtual machines of
+8 cores, with TLS and 2,500 emulated chunk servers. Their hosts were shared: a round trip took 2 to 6 ms, a sync 1 to
+2.4 ms, and up to 23% of the CPU time was stolen. An edit needs two round trips and a sync, so its floor was 5 to 14 ms.
+
+## The first image ran out of memory
+
+The writer took `iterator()` of a stream with `sorted()` before `flatMap` and `map`. Such an iterator computes every
+element at its first call, so all 5.2 M records were on the heap at once, about 4 GB. With a 7 GB heap both running servers
+died. With 22 GB edits stalled for up to 480 ms, and the median rose from 28 to 261 ms. Small images had hidden it. With
+the pages sorted into a list first, the median during images is 9.1 ms, against 8.9 ms overall.
+
+## The freeze
+
+The 20-minute run had two gaps above 100 ms, of 177 and 124 ms, both in the second in which an image began.
+
+- Sessions were encoded on the loop. They are now copied on write, like the inode pages. A first freeze of 36,000
+  sessions fell from 323, 578 and 530 ms to 40, 118 and 100 ms, on a loaded machine and with class loading.
+- The page map was copied with `toArray`, whose type check reads every page. It is now cloned. That was not timed alone.
+
+## Replication
+
+Two entries were in flight, and each append waited for the response to the one before. Now a busy leader cuts an entry
+per millisecond, up to 12 are in flight, and a follower handles appends on one thread. Appends above one HTTP/2 frame still
+wait, because smaller ones would overtake them. Alternating runs at 20,000 edits/s on an empty namespace:
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| two entries, one append at a time | 14.6, 13.0, 12.7 | 28.1, 20.8, 22.8 |
+| pipelined | 9.7, 8.9, 9.2 | 26.5, 17.1, 15.4 |
+
+At full size the change first showed no gain, because the loop was 72% busy and the hosts were contended.
+
+## The loop
+
+Shares are from one profile of the full-size leader. The changes were made together.
+
+| Cost | Share | Change |
+|---|---|---|
+| The benchmark's own status polls, ten per second, each describing 2,500 servers | 8% of the loop | one per second |
+| Renewals by chunk server reports | 7% | a hash map of sessions, and one renewal per tick |
+| Checking 2,500 servers every 100 ms | 6% | the interval grows with the cluster |
+| Waking a gRPC thread to reopen the receive window | 4% | the first 32 KiB do not count against the window |
+| gRPC's 8 KiB copy buffer per sent message | 32% of all allocation | the batch writes itself |
+
+The final run also used 4 clients that start their due edits once per millisecond. The earlier ones used 16 that sent
+each edit alone, and had a median of 14 to 35 ms on busier hosts. They are not comparable.
+
+After 12 minutes of the final run the chunk server emulator ran out of memory, so 9,000 leases expired and their
+recoveries waited for servers. The median of the per-second p99 rose from 20 to 34 ms. The leader polled 2,048 waiting
+recoveries in one burst per tick, which is the suspected cause. The polls are now paced; that was not measured again.
+
+## Garbage collection
+
+| Setting | Young pauses under load |
+|---|---|
+| G1, young generation of 1 GB or more | 24 to 57 ms |
+| the same, promoting after one collection | 21 to 94 ms; the generation once grew to 10 GB |
+| 256 MB (leader) | 17 to 32 ms |
+| 128 MB, promoting after one collection (follower) | 8 to 19 ms, twice as often as the next row |
+| 256 MB, promoting after one collection (follower); chosen | 14 to 21 ms; on the final run's leader mostly 5 to 12 ms, at most 29 |
+| ZGC | not chosen: it touched the whole 22 GB heap during a cold start, and the group had no serving leader for 90 s |
+
+## Peak rates
+
+A stat spent 41% of the loop's time in the directory's AVL tree, which has a node, a string and an array per child.
+
+| Change | Result |
+|---|---|
+| Leaves of 64 names in a `StringBuilder` | stat 158,000 and 265,000/s against 166,000 and 191,000; rename 69,000 and 78,000 against 50,000 and 65,000 (8 noisy cores) |
+| One validating pass for ASCII paths | 288, 184 and 350 ns per path against 313, 419 and 388 |
+| Leaves of bytes, compared with `Arrays.compareUnsigned` | stat from 2.3, 2.5 and 2.5 times HDFS to 2.8 and 2.9; rename from 3.4, 3.0 and 3.8 to 4.3 and 3.6 |
+
+The guess that cache misses were the whole cost was wrong: with the first kind of leaf, the search still took 43% of the
+loop. Stat remains just under its target. It is served by one thread, with 2.6 server cores against HDFS's 4.8.
+
+## Left open
+
+- A restart replays up to one image threshold of log, which is 256 MB or about 3.7 M edits at full size.
+- All members write their images at the same time. Staggering was not needed for the median or p99.
