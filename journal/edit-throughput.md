@@ -75,6 +75,8 @@ A stat spent 41% of the loop's time in the directory's AVL tree, which has a nod
 | One validating pass for ASCII paths | 288, 184 and 350 ns per path against 313, 419 and 388 |
 | Leaves of bytes, compared with `Arrays.compareUnsigned` | stat from 2.3, 2.5 and 2.5 times HDFS to 2.8 and 2.9; rename from 3.4, 3.0 and 3.8 to 4.3 and 3.6 |
 
+The last row compares runs ten minutes apart, each beside its own HDFS run.
+
 The guess that cache misses were the whole cost was wrong: with the first kind of leaf, the search still took 43% of the
 loop. Stat remains just under its target. It is served by one thread, with 2.6 server cores against HDFS's 4.8.
 

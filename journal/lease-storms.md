@@ -28,13 +28,13 @@ ran meanwhile, because the leader had its quorum.
 | Expire nobody until half a period has passed in which no session of an earlier term returned, for at most six periods | Chosen. After an ordinary failover all live sessions return within a third of a period, so it adds nothing. |
 
 The same workload then lost no lease, in one run. The reconnects themselves remain: that run's worst flush wait was 30 s,
-against 4 to 5 s with 9,000 sessions. The writers share their event loops and cores with thousands of reconnecting
+against 4 to 7 s with 9,000 sessions. The writers share their event loops and cores with thousands of reconnecting
 clients, which is the likely cause; a run with the writers on machines of their own would show it.
 
 ## A failover in the middle of the recovery
 
 The sessions of writers that die together expire over about 2 s. A leader that is killed in that interval has logged only
-some of the expiries, and its successor gives the others a full period. Each file still closed within 1.3 s of its own
+some of the expiries, and its successor gives the others a full period. Each file still closed within 1.3 s (2.0 s in a second run) of its own
 expiry, but the last one closed 12.4 s after the first expiry. Logging which sessions are nearly expired would carry the
 clock across terms. It was not built: the renewals of such sessions would have to be logged too, and a standby recorder
 does not wait for an expiry.
