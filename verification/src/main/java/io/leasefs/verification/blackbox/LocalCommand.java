@@ -10,6 +10,7 @@ import io.leasefs.verification.blackbox.fault.FaultType;
 import io.leasefs.verification.blackbox.fault.LocalFaults;
 import io.leasefs.verification.blackbox.fault.ProxiedCluster;
 import io.leasefs.verification.blackbox.workload.ClientFactory;
+import io.leasefs.verification.blackbox.workload.FinalVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,7 @@ final class LocalCommand extends HistoryCommand {
                 faultTypes.stream().map(faults::createFault).toList());
         recordFinalState(clientFactory, RECOVERY_TIMEOUT);
         checkHistory();
+        FinalVerifier.checkWriteSucceeds(clientFactory);
         faults.checkAllRunning();
     }
 

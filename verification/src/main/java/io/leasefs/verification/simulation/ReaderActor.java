@@ -33,7 +33,7 @@ final class ReaderActor extends Actor {
                             "open of " + path + " as file " + reader.getFileId(),
                             version -> version.paths().getEntry(path) == reader.getFileId());
                     workload.getFiles().recordLength(reader.getFileId(), startNanos, reader.getLength());
-                    new Reading(reader, versionIndex).runStep();
+                    new Reading(reader).runStep();
                 },
                 code -> {
                     checker.checkFailedRead(versionIndex, path, code);
@@ -45,17 +45,17 @@ final class ReaderActor extends Actor {
         private final AsyncReader reader;
         private final long fileId;
         private final String subject;
-        private final int openVersionIndex;
+        private int stepVersionIndex;
         private long remainingStepCount = scheduler.drawLogUniform(1, 60);
 
-        Reading(AsyncReader reader, int openVersionIndex) {
-            this.openVersionIndex = openVersionIndex;
+        Reading(AsyncReader reader) {
             this.reader = reader;
             fileId = reader.getFileId();
             subject = "file " + fileId;
         }
 
         void runStep() {
+            stepVersionIndex = workload.getModel().getVersions().size() - 1;
             int choice = scheduler.getRandom().nextInt(100);
             if (remainingStepCount-- == 0 || workload.isStopping() || (!reader.isFileOpen() && choice % 4 == 0)) {
                 endReading();
@@ -178,13 +178,11 @@ final class ReaderActor extends Actor {
             endReading();
         }
 
-        /** The file may have been restored since. */
+        /** Returns whether the file was absent at some time during the current step. It may have been restored since. */
         private boolean wasFileDeleted() {
             return workload.getModel().getVersions().stream()
-                    .skip(openVersionIndex)
-                    .map(version -> version.paths().containsFile(fileId))
-                    .dropWhile(exists -> !exists)
-                    .anyMatch(exists -> !exists);
+                    .skip(stepVersionIndex)
+                    .anyMatch(version -> !version.paths().containsFile(fileId));
         }
 
         private void endReading() {

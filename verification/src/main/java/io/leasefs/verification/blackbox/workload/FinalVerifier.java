@@ -7,6 +7,7 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.ListingPage;
+import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.verification.blackbox.history.History;
 import io.leasefs.verification.blackbox.history.Operation;
@@ -16,13 +17,14 @@ import io.leasefs.verification.blackbox.history.Request;
 import io.leasefs.verification.blackbox.history.Response;
 import io.leasefs.verification.blackbox.history.Response.Outcome;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
 
-/** Records the state of every scope once the faults have ended. It only reads, so files must close by themselves. */
+/** Records the state of every scope once the faults have ended. It only reads them, so files must close by themselves. */
 public final class FinalVerifier {
     private final AsyncClient client;
     private final OperationRecorder recorder;
@@ -45,6 +47,16 @@ public final class FinalVerifier {
                     .forEach(verifier::verifyFile);
             listScopes(operations, operation -> operation.request().type().getCategory() == Category.NAMESPACE)
                     .forEach(verifier::verifyTree);
+        }
+    }
+
+    /** Fails unless one attempt to create, flush and close a new file succeeds. */
+    public static void checkWriteSucceeds(ClientFactory clientFactory) throws IOException {
+        try (ClientProcess process = clientFactory.startClient(0)) {
+            AsyncWriter writer = waitForResult(process.getClient().createFile("/final-write"));
+            waitForResult(writer.write(ByteBuffer.allocate(1)));
+            waitForResult(writer.flush());
+            waitForResult(writer.close());
         }
     }
 
