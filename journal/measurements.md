@@ -1,6 +1,7 @@
 # Measurements
 
-The raw results behind `docs/performance.md`, which defines machines Q and L. `wait` is p50/p99/worst in ms, `cpu` is
+The first comparison with HDFS; [roll-over.md](roll-over.md) has the later work. `docs/performance.md` defines machines Q
+and L. `wait` is p50/p99/worst in ms, `cpu` is
 server + client ms per flush, and a row of numbers is each second's worst wait in ms.
 
 - Short runs misled: Q's disk takes 2 GB/s for 12 to 30 GB and then about 500 MB/s. 300 feeds of 1 MiB/s ran at 20 ms for

@@ -1,0 +1,59 @@
+# Flush waits at a roll-over, and the disk's limit
+
+## Problem
+
+With files opened ahead, a roll-over held flushes for 330 to 600 ms, even without a fault. Inline, with a leader failure,
+it took 1.1 to 1.6 s. The causes were found with class-loading logs, collector logs and CPU samples per 100 ms.
+
+Figures are worst waits in ms from single runs. Q and L are defined in `docs/performance.md`. V is a virtual machine of 8
+cores, too few for eleven JVMs; its runs differ by a factor of two.
+
+## Changes that were kept
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Hashing the first seal command loaded protobuf's descriptors on each chunk server's loop, for 130 ms. Other classes took about 50 ms more, and 80 ms on a new leader. | Key commands by their bytes; load a node's classes at its start. Measured together. | first roll-over on L: 271 at 5,000 feeds, 174 at 500; on V: 659 | on L: 88 and 145 at 3,500; on V: 255, 375, 404 |
+| Every attempt to reconnect to a dead metadata server described all open replicas, on the loop. | Report after the peer has answered, in steps of 512. | leader killed, 1,500 feeds on V: 141, 150 | 93 |
+| G1 paused for up to 45 ms, and a flush crosses four JVMs. | ZGC for chunk servers and the feed generator. | 3,500 feeds on L: p99 43, first roll-over 145 | p99 23, first roll-over 70 |
+| JRaft noticed a silent leader after 300 to 750 ms. | A watchdog starts the pre-vote at 350 ms. | inline on L, 2,800 feeds: 1,072 and 1,087 | with the rows above, 3,500 feeds: 880 and 897 |
+| A new file's first flush waited for a read barrier. | Allocations skip it; refusals do not. | inline with a leader fault, on two V: 1,664, 1,553; 2,091, 1,778 | 1,278, 1,408; 1,621, 1,653 |
+| Reserves competed with the first chunks of an inline roll-over. | Blocked writers lower the bound on other creations. | no fault, on two V: 1,230; 1,351 | 801; 952, with other changes to the writer |
+| After one failure a writer's surviving chunks shared servers, so the next fault needed the leader. | Add reserves until no server is in all. | pause after a kill on Q: 514 at 500 feeds, 426 at 3,150 | 386, 175, 179; 243, 249, 244 |
+
+- ZGC on all nodes raised their memory from 4.7 to 8.0 GB. On chunk servers alone, with a minor collection every 3 s, it is
+  about 5.1 GB. Server CPU per flush stayed at 1.3 ms. Netty's leak detection was turned off and its thread cache enlarged
+  in the same change; their gain was not measured.
+- The watchdog makes an election certain after a leader's pause of 370 ms; before, that took 750 ms.
+- The extra reserves cost 0.7 to 1.8 chunks per feed over four server faults.
+- For small files the barrier's removal showed nothing: 1,460 to 1,723 files/s on one V, and 1,157 to 581 on the other.
+
+## What failed
+
+- **Scanning open replicas on 4 threads instead of 32** at a restart (`2fb3b26`). On V the scan stalls the other servers,
+  which share the device: 336 to 606 before, 233 to 514 after, and the restart took 0.7 s longer. Reverted.
+- **Other JVM options on V**, by p99, against 107 and 147: uncommon traps on, 132; huge pages and early tenuring, 136.
+- **The first compiler tier alone** gave 68 and 78, because the compilers take a third of the CPU in a cluster's first
+  minute. It was not adopted, because servers run for months.
+- **64 MiB chunks for one stream.** The guess was that draining the pipeline at each 8 MiB boundary limits it. They gave
+  352 MB/s, against 313 and 377. The limit is not identified.
+
+## The disk
+
+The guess was that the virtual disk slows down at the first write to each block, which reusing segments would avoid. fio on
+L, with six writers of synced 4 MiB blocks, refuted it:
+
+| Writes | MB/s, per 2 s |
+|---|---|
+| 30 GiB of new files | 2,900 to 3,500 for 25 GB, then 360 to 630 |
+| overwriting those files | 450 to 1,140 |
+| overwriting only 1.5 GiB of them | 3,700 to 4,500 |
+| new files after deleting them | 2,500 to 2,900 for 26 GB, then 820 |
+
+This is the behavior of a write-back cache on the host, which a discard empties. Reusing segments would gain nothing and
+lose the discards, so it was not built. `run-scenarios` now samples the device beside each run. With 9,000 feeds for 12 s on
+L, inside the cache, p99 was 26 ms. 16 streams on Q wrote 733 MB/s for 15 s, the disk's whole rate, but 510 MB/s for 60 s.
+
+## What remains
+
+An inline roll-over is six serial steps. After a failover about 2,000 waiting feeds take them together, through a leader
+whose request path has not been compiled yet. Returning a pipeline with the create would save one more step.
