@@ -11,7 +11,7 @@ The first five were made together, from reading the code, so only `fsck` has a f
 
 | Change | Why |
 |---|---|
-| `fsck` and the sweep test a chunk's word against a bit set of good slots | One monitor per file and no allocation per chunk. `fsck /` takes 57 s. |
+| `fsck` and the sweep test a chunk's word against a bit set of good slots | One monitor per file and no allocation per chunk. `fsck /` takes 57 to 64 s. |
 | Deletes of deleted files, and log positions, wait for the server's next heartbeat | A deleted day touched every server in every tick, which is up to 25,000 messages per second. The delete of a live chunk's replica is still sent at once, because it rests on the other replicas. |
 | Visits of open chunks, deleted files and the repair queue run in steps of 128 | 9,000 leases are 27,000 open chunks, of which 4,096 were visited in one step. |
 | A chunk that does not fit the repair queue is only counted | A rack has 15 M replicas. |
@@ -28,7 +28,10 @@ with 1,250 servers and 3,000 edits per second, alternated:
 | copies in 10 s | 5,435 | 5,289, 5,272 |
 | replica deletes in 10 s | 883,000 | 319,000, 348,000 |
 
-Deletion pays for it on a slow machine. That is accepted: recording at full size needs only 420 replica deletes per
+At full size and 20,000 edits per second, one run each, the p99 while losing a server fell from 153 to 24 ms, and
+replica deletes from 97,000 to 54,000 per second. The machine was less loaded in the second run.
+
+Deletion pays for it. That is accepted: recording at full size needs only 420 replica deletes per
 second on average. Copies are bound by the 50 MB/s per server, not by the leader.
 
 Not built: repair on a thread of its own. It reads the namespace, the streams and the pending deletes, which would all

@@ -79,7 +79,7 @@ A member that downloads an image now discards its state first. Otherwise the hea
   writers' process ran out of 9 GB of heap while it retried a stopped server.
 - Raft shared its I/O threads with up to 100 MB of slices, and one cold start on a saturated machine had two extra
   elections. At most 256 slices are in transit now, and outgoing Raft channels have their own thread. Incoming Raft
-  messages still share the server's threads.
+  messages still share the server's threads. The one run since had no extra election, but neither had an earlier one.
 - Pulling no slice before the log has reached a server's position also left its hello unanswered, which blocked a
   restore from a backup.
 
