@@ -22,6 +22,9 @@ The 20-minute run had two gaps above 100 ms, of 177 and 124 ms, both in the seco
   sessions fell from 323, 578 and 530 ms to 40, 118 and 100 ms, on a loaded machine and with class loading.
 - The page map was copied with `toArray`, whose type check reads every page. It is now cloned. That was not timed alone.
 
+After both changes, a full-size run of 150 s with all processes on one machine had a gap of at most 27 ms at the start of
+its image. Its worst latency, 135 ms, came near the end of the image, which the three servers wrote to one disk.
+
 ## Replication
 
 Two entries were in flight, and each append waited for the response to the one before. Now a busy leader cuts an entry
@@ -83,4 +86,4 @@ loop. Stat remains just under its target. It is served by one thread, with 2.6 s
 ## Left open
 
 - A restart replays up to one image threshold of log, which is 256 MB or about 3.7 M edits at full size.
-- All members write their images at the same time. Staggering was not needed for the median or p99.
+- All members write their images at the same time. With a disk each, that did not raise the median or p99.
