@@ -297,7 +297,9 @@ final class ChunkReconciler {
         }
         boolean needsCopy = (holders.size() < census.requiredCount || needsOtherDomain)
                 && (entry == null || nowNanos >= entry.graceEndNanos);
-        int level = Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
+        int level = needsOtherDomain
+                ? RepairQueue.SINGLE_DOMAIN_LEVEL
+                : Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
         entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
         if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
             startCopy(chunkId, census, holders, entry.copyAttempts);

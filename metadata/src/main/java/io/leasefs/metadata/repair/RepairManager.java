@@ -175,7 +175,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         status.getStorageBuilder()
                 .setMissingChunkCount(missingCount)
                 .setSingleReplicaChunkCount(queue.countChunks(1))
-                .setUnderReplicatedChunkCount(queue.countChunks(1) + queue.countChunks(2))
+                .setUnderReplicatedChunkCount(queue.countChunks(1)
+                        + queue.countChunks(2)
+                        + queue.countChunks(RepairQueue.SINGLE_DOMAIN_LEVEL))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
                 .setUnknownReplicaCount(unknownCount)
                 .setIssuedDeleteCount(deletes.getIssuedCount());

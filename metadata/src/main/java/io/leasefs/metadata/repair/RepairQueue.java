@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Each level is bounded. A chunk that does not fit is counted, and a later sweep finds it again.
  */
 final class RepairQueue {
+    /** Chunks whose three replicas share a failure domain. They may wait indefinitely, so they must not fill level 2. */
+    static final int SINGLE_DOMAIN_LEVEL = Protocols.REPLICA_COUNT;
+
     /** Chunks with a surplus, with replicas that are about to be sealed, or that were sealed just now. */
-    static final int WATCH_LEVEL = Protocols.REPLICA_COUNT;
+    static final int WATCH_LEVEL = SINGLE_DOMAIN_LEVEL + 1;
 
     private final int levelCapacity;
     private final List<LinkedHashMap<ChunkId, Entry>> levels = new ArrayList<>();
