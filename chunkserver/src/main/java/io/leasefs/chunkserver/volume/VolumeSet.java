@@ -125,11 +125,12 @@ public final class VolumeSet {
         for (Volume volume : volumes) {
             if (volume.isFailed()) {
                 usage.addFailedDisks(volume.getName());
-            } else {
+            } else if (volume.isHealthy()) {
+                // A failing disk adds no capacity either. Otherwise it would appear full, and the trash would be
+                // purged.
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
                         .setUsedBytes(usage.getUsedBytes() + volume.getUsedBytes())
-                        .setAvailableBytes(
-                                usage.getAvailableBytes() + (volume.isHealthy() ? volume.getAvailableBytes() : 0));
+                        .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes());
             }
         }
         return usage;

@@ -9,7 +9,8 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The raw space of the chunk servers in service. A silent server counts with its last report.
+ * The raw space of the chunk servers in service. A silent server counts with its last report. One without a working disk
+ * does not count, because no deletion gives it space.
  *
  * @param writableServerCount the servers that have room for two chunks
  */
@@ -24,7 +25,9 @@ public record ClusterSpace(int serverCount, int writableServerCount, double avai
                 if (server == null) {
                     return null;
                 }
-                usages.add(server.getUsage());
+                if (server.getUsage().getCapacityBytes() > 0) {
+                    usages.add(server.getUsage());
+                }
             }
         }
         return new ClusterSpace(

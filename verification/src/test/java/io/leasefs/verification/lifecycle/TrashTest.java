@@ -181,6 +181,23 @@ final class TrashTest extends LifecycleFixture {
         assertThat(listTrash("/")).hasSize(1);
     }
 
+    @Test
+    void evictsNothingWhenTheDisksOfOneOfThreeServersFail() throws IOException {
+        for (SimulatedChunkServer server : cluster.getChunkServers().subList(3, 6)) {
+            server.crashProcess();
+            cluster.runFor(Duration.ofSeconds(45));
+        }
+        byte[] bytes = writeFile("/a");
+        deletePath("/a");
+
+        cluster.getChunkServers().getFirst().getDisks().forEach(disk -> disk.setFailed(true));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(listTrash("/")).hasSize(1);
+        restorePath("/a");
+        assertThat(client.readFile("/a")).isEqualTo(bytes);
+    }
+
     private void limitDiskCapacity(List<SimulatedChunkServer> servers, int capacityBytes) {
         for (SimulatedChunkServer server : servers) {
             server.getDisks().forEach(disk -> disk.setCapacityBytes(capacityBytes));
