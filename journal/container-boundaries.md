@@ -49,7 +49,13 @@ If such an upload breaks, the writer is aborted, and lease recovery cuts the wri
 
 ## The end of `record`'s input
 
-A pipe does not tell a finished producer from a killed one. Discarding a partial last unit would make
-`record < file` lose bytes and exit with status 0, so the end of input keeps everything. A producer that is killed in
-the middle of a write can therefore leave a partial frame. A signal is known to be a cut, and so is an HTTP body without
-its end. Both close at the boundary.
+A signal is known to be a cut, and so is an HTTP body without its end. Both close at the boundary. A pipe does not tell a
+finished producer from a killed one.
+
+| Option | Problem |
+|---|---|
+| keep every byte (the first design) | ffmpeg killed while blocked on a full pipe left decoder errors in both formats (2 of 2 runs; 0 of 6 when `record` was reading) |
+| always close at the boundary | the last video frame of a complete MPEG-TS can have no end marker, and would be lost |
+| **close at the boundary, with status 1, if a pipe ends inside a packet or fragment** | misses MPEG-TS that is cut exactly between packets |
+
+A regular file keeps every byte, so `record < file` is still a copy.

@@ -1,5 +1,6 @@
 package io.leasefs.gateway;
 
+import com.google.common.base.Ascii;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
@@ -59,6 +60,11 @@ final class UploadHandler {
         }
         if (!exchange.getHeader("Content-Range").isEmpty()) {
             throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "an upload must not have a Content-Range header");
+        }
+        if (Ascii.toLowerCase(exchange.getHeader("Content-Type")).startsWith("multipart/form-data")) {
+            throw new HttpStatusException(
+                    HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
+                    "an upload must not be multipart/form-data; send the file as the request body, as 'curl -T' does");
         }
         // A browser adds its saved Basic credentials to a POST from any site's page. For a PUT it asks first.
         if (exchange.getMethod().equals("POST") && !exchange.getHeader("Origin").isEmpty()) {

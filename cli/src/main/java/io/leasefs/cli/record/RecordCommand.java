@@ -12,6 +12,8 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "record",
         description = {
             "Record stdin, and print the acknowledged length after each flush.",
-            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM discards a partial frame or fragment of MPEG-TS or fragmented MP4."
+            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS or fragmented MP4."
         })
 public final class RecordCommand extends ClientCommand {
     private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);
@@ -74,7 +76,8 @@ public final class RecordCommand extends ClientCommand {
         if (flushBytes.isPresent()) {
             recorder.recordBySize(output, flushBytes.get());
         } else {
-            recorder.recordByTime(output, flushInterval.orElse(DEFAULT_FLUSH_INTERVAL));
+            recorder.recordByTime(
+                    output, flushInterval.orElse(DEFAULT_FLUSH_INTERVAL), Files.isRegularFile(Path.of("/dev/stdin")));
         }
     }
 

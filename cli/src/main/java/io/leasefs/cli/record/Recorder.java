@@ -54,7 +54,8 @@ final class Recorder {
         closeOutput(output, output);
     }
 
-    void recordByTime(LeaseFsOutputStream output, Duration flushInterval) throws IOException {
+    /** @param isRegularFile whether the input is a regular file, whose end cannot result from a producer's failure */
+    void recordByTime(LeaseFsOutputStream output, Duration flushInterval, boolean isRegularFile) throws IOException {
         var writer = new RecordingWriter(output, this::printWhenAcknowledged);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long intervalNanos = flushInterval.toNanos();
@@ -63,7 +64,12 @@ final class Recorder {
                 writer.write(buffer);
             }
         }
-        closeOutput(output, hasInputEnded ? writer::closeAtEnd : () -> closeAtBoundary(writer));
+        boolean hasProducerFailed = hasInputEnded && !isRegularFile && writer.isTruncated();
+        closeOutput(output, hasInputEnded && !hasProducerFailed ? writer::closeAtEnd : () -> closeAtBoundary(writer));
+        if (hasProducerFailed) {
+            throw new IOException("stdin ended inside an MPEG-TS packet or MP4 fragment, so the file ends at the last"
+                    + " container boundary; 'leasefs put' stores every byte");
+        }
     }
 
     /** Ends the recording before the end of input. Any thread may call it. */

@@ -45,6 +45,11 @@ public final class BoundaryScanner {
         return parser == null ? 0 : parser.getBoundary();
     }
 
+    /** Returns whether the scanned bytes end inside a packet or fragment, where no complete stream can end. */
+    public boolean isTruncated() {
+        return parser != null && parser.isTruncated();
+    }
+
     /** Returns null if {@code prefix} is a proper prefix of a signature. */
     @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
     private static @Nullable ContainerParser selectParser(String prefix) {

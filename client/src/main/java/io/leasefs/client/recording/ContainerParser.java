@@ -9,4 +9,7 @@ interface ContainerParser {
 
     /** Returns the last boundary. Where the stream does not have the format, that is the end of the parsed bytes. */
     long getBoundary();
+
+    /** Returns whether the parsed bytes end inside a packet or fragment, where no complete stream can end. */
+    boolean isTruncated();
 }

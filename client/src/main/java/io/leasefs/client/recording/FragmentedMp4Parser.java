@@ -25,6 +25,7 @@ final class FragmentedMp4Parser implements ContainerParser {
     private long boundary;
     private boolean isNextHeaderAtBoundary;
     private boolean isFragmented;
+    private boolean isMediaDataExpected;
     private boolean isUnstructured;
 
     @Override
@@ -52,6 +53,13 @@ final class FragmentedMp4Parser implements ContainerParser {
         return boundary;
     }
 
+    @Override
+    public boolean isTruncated() {
+        return isFragmented
+                && !isUnstructured
+                && (offset < nextHeaderOffset || header.position() > 0 || isMediaDataExpected);
+    }
+
     private void parseHeaderIfComplete() {
         boolean isLarge = header.getInt(0) == LARGE_SIZE_MARKER;
         int headerBytes = isLarge ? LARGE_HEADER_BYTES : HEADER_BYTES;
@@ -65,6 +73,7 @@ final class FragmentedMp4Parser implements ContainerParser {
                 .toString();
         header.clear();
         isFragmented |= type.equals("mvex") || type.equals("moof");
+        isMediaDataExpected = type.equals("moof");
         isUnstructured = boxBytes < headerBytes
                 || boxBytes > MAX_FRAGMENT_BYTES - (boxOffset - boundary)
                 || (type.equals("mdat") && !isFragmented);

@@ -65,6 +65,11 @@ public final class RecordingWriter {
         }
     }
 
+    /** Returns whether the written bytes are a {@linkplain BoundaryScanner#isTruncated truncated} stream. */
+    public boolean isTruncated() {
+        return scanner.isTruncated();
+    }
+
     /** Closes the file of a stream that has ended, with all of its bytes. */
     public void closeAtEnd() throws IOException {
         disableFlushes();

@@ -62,6 +62,11 @@ final class TransportStreamParser implements ContainerParser {
         return boundary;
     }
 
+    @Override
+    public boolean isTruncated() {
+        return consecutivePacketCount >= SYNC_PACKET_COUNT && splitPacket.position() > 0;
+    }
+
     private void consumeBytes(ByteBuffer bytes, int byteCount) {
         bytes.position(bytes.position() + byteCount);
         offset += byteCount;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.recording.BoundaryScanner;
+import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.recording.Ffmpeg;
 import java.io.IOException;
@@ -125,6 +126,24 @@ class FfmpegRecordingTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4})
+    void truncatedPipeEndsAtLastBoundary(String format) throws Exception {
+        var clip = new CutClip(format);
+        CommandResult result = recordFromPipe(clip.bytes);
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.stderr()).contains("stdin ended inside", "discarded " + (clip.bytes.length - clip.boundary));
+        clip.assertRecordedAt(path);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4})
+    void completePipeKeepsEveryByte(String format) throws Exception {
+        byte[] clip = Ffmpeg.encodeClip(3, H264_AND_AAC + format);
+        recordFromPipe(clip).assertSuccess();
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(clip);
+    }
+
     @Test
     void uploaderFailsOnLostLeaseAndOnExistingFile() throws Exception {
         RunningCommand uploader = startLiveUpload(MPEG_TS);
@@ -153,6 +172,13 @@ class FfmpegRecordingTest {
             frames.addAll(Ffmpeg.decodeFrames("-i " + getUrl(path + name)));
         }
         assertThat(frames).hasSize(6 * FRAME_RATE);
+    }
+
+    private CommandResult recordFromPipe(byte[] bytes) throws Exception {
+        RunningCommand recorder = gateway.cluster.commands().startCommand("record", path);
+        recorder.writeInput(bytes);
+        recorder.closeInput();
+        return recorder.waitForExit();
     }
 
     private RunningCommand startLiveUpload(String format) throws Exception {

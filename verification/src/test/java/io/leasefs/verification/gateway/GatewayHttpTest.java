@@ -144,6 +144,7 @@ class GatewayHttpTest {
         "PUT,/new/,,400",
         "PUT,/new?append,,400",
         "PUT,/new,Content-Range: bytes 5-9/10,400",
+        "POST,/new,Content-Type: multipart/form-data; boundary=x,415",
         "POST,/new,Origin: null,403",
         "GET,/a/../stored,,400",
         "GET,/a/%2e%2e/stored,,400",
