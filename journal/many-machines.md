@@ -27,7 +27,7 @@ compiler it was 37 ms and 130 MiB, so all runs with several servers per machine 
 
 | Run | Change | Result |
 |---|---|---|
-| 1 | none | Opening the files took 112 s. Then the generator reached 20,000 connections and 70,000 segments per second, and never recovered. |
+| 1 | none | Opening the files took 92 s. Then the generator reached 20,000 connections and 70,000 segments per second, and never recovered. |
 | 2 | `e89a40c`: probes inside the pipeline; heartbeats every 2 s; longer timeout for reserves | Opening took under 60 s, with 4,000 to 6,500 sockets. Waits of 43 s, but it recovered. The one-core leader lost three elections. |
 | 3 | two-core metadata servers, two generators, a quarter of the bytes | No election. Waits of 44 s, so neither bytes nor the leader were the cause. |
 | 4 | `b2709f6`: faster estimates, postponed replacements, fewer abandoned creations, shared timer wake-ups | Idle load 0.35 cores. Worst wait 12 s, 14 chunks per feed, and one collapse without any fault. |
@@ -67,10 +67,10 @@ Ten servers per core left no headroom, so the large runs have six per core.
 generator machines. There are 20 failure domains. The partition cuts off the leader and one domain for 15 or 20 s. The
 lost domain has 128 servers. Worst flush waits are in ms.
 
-| Run | Commit | No fault | Partition | Leader killed | Domain lost | Repair | Copies, time | History operations |
+| Run | Commit | No fault | Partition | Leader killed | Domain lost | Repair | Copies, time at most | History operations |
 |---|---|---|---|---|---|---|---|---|
-| A, plaintext | `618f1a8` without TLS | 532 | 582 | 545 | 737 | 3,621 | 4,877 in 7 s | 94,581 |
-| B, TLS | `618f1a8` with TLS | 295 | 1,171 | 565 | 705 | 10,158 | 4,668 in 15 s | 81,458 |
+| A, plaintext | `9811239`, before TLS was merged | 532 | 582 | 545 | 737 | 3,621 | 4,877 in 7 s | 94,581 |
+| B, TLS | about `618f1a8` | 295 | 1,171 | 565 | 705 | 10,158 | 4,668 in 15 s | 81,458 |
 | C, TLS | about `3c9ef3f` | 395 | 934 | 758 | 627 | 11,403 | 3,756 in 16 s | 52,483 |
 
 In each, no stream failed, every byte was read back, no history had a violation, and only the two injected elections
@@ -89,7 +89,7 @@ Repair had limits per server only, so all 2,372 survivors began to copy within o
   while the 90th percentile of the heads' commit latency is above twice its baseline plus 20 ms. Chunks with one source
   left, and lease recoveries, bypass it. A fixed cluster-wide rate was rejected because no default suits every network.
   On 240 servers on 20 machines, with 10% of them lost, the worst wait during repair was 1,843 ms with `3c9ef3f` and
-  725 ms with the window, and 340 copies took about 5 s in both. It was not run on 2,500 servers.
+  725 ms with the window, and about 340 copies took under 9 s in both. It was not run on 2,500 servers.
 
 ### Chunks in one failure domain
 
@@ -107,3 +107,15 @@ broke in one second, and there were only 240 switches, so this is not the chain 
 0.1 s of CPU time over all machines. In a profile, half of the servers' Java time was in the interpreter, 14% of the
 machine in the compiler and 16% in the thread that accepts TLS connections: each of these processes is two minutes old,
 has created about 50 replicas, and owns a sixth of a core.
+
+## 1,000 machines: mostly lost
+
+The plan was to measure throughput on disjoint clusters of 10, 30, 100 and 835 machines at once, and then to run 9,000
+feeds on 975 servers through the three faults. The start command reached the machines 90 s after the origin time, so the
+throughput windows had passed. The faults, which were to be scheduled once the leader was known, were never injected, and
+the machine time ran out before the output was collected. A next attempt should schedule the start, the faults, the
+collection and the release of the machines as one step.
+
+What remains is in [docs/performance.md](../docs/performance.md#many-machines): two generators, one history, and a last
+status with 975 live servers and no missing or under-replicated chunk. That status showed term 2. Whether the second
+election happened at the start or under load is unknown.
