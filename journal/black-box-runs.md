@@ -48,3 +48,62 @@ let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUC
 idle cores a restart of all nine JVMs takes over 20 s, and a whole run held 433 operations, so several types succeeded
 only once. The window after the last fault now holds the same CPU time on every machine: 3 s on 16 cores or more, as
 before, and 24 s on two. It does not depend on anything that the cluster does.
+
+## With access control, the trash and operator procedures
+
+An independent check, designed from the manuals. The runs shared 16 cores with other work, at a load average of 12 to 121.
+
+| Promise | Checked from the clients' record by |
+|---|---|
+| P1 to P5, and self-healing to closed files with three replicas | every run below, and [the power loss runs](power-loss.md) |
+| transfers, membership changes, decommissioning and rebalancing work under live load, and can be repeated if interrupted | the faults `transfer-leadership`, `set-members` and `rebalance` |
+| a server with an old or empty disk does not vote early | the wipe and roll-back faults |
+| HTTP 201 means durable; a `PUT` never replaces; a deleted file stays deleted, and is restored whole | the power loss runs |
+| tokens and revocations are durable and act at once; prefixes are whole components; `write` lacks `read` | the power loss runs |
+| not checked here | P6's 30 s and complete view, P7, the expiry of retention, trash and grants, backups, certificate renewal, frame boundaries, resource limits |
+
+All runs had `--concurrent-faults 3`, and lasted 3 to 6 minutes.
+
+| Seed | Commit | Metadata servers | TLS | Fault types | Faults | Operations | Result |
+|---|---|---|---|---|---|---|---|
+| 11 | `96519ad` | 3 | yes | the earlier 17 | 28 | 7,561 | no violation |
+| 12 | `96519ad` | 5 | no | the earlier 17 | 30 | 9,247 | no violation |
+| 13 | `ac5e772` | 3 | yes | C | 8 | not verified | **failed**: a sole member refused to start |
+| 14 | `ac5e772` | 5 | no | D | 32 | 40,446 | no violation |
+| 13 | `2f26620` | 3 | yes | C, corrected | 47 | 85,366 | no violation |
+| 15 | `dac115a` | 5 | yes | all | 32 | 27,141 | no violation |
+| 16 | `dac115a` | 3 | no | E, at most 4 s each | 56 | 59,805 | no violation |
+| 21 | `57e23fa` | 3 | yes | all | 41 | 36,506 | no violation |
+| 22 | `57e23fa` | 5 | no | all | 44 | 45,726 | no violation |
+| 23 | `57e23fa` | 5 | yes | all | 31 | 24,568 | no violation |
+| 24 | `57e23fa` | 3 | no | all | 41 | 35,560 | no violation |
+| 25 | `8b236c6` | 3 | yes | all | 44 | 56,639 | no violation |
+| 26 | `8b236c6` | 5 | no | all | 46 | 30,737 | no violation |
+
+C, D and E have the three operator faults. C adds `kill-chunk-servers`, `isolate-leader` and `block-random-links`. D adds
+`wipe-chunk-server`, `roll-back-metadata-server`, `partition-halves` and `isolate-leader-one-way`. E adds
+`roll-back-chunk-server`, `partition-halves`, `isolate-leader-from-followers` and `block-random-links`.
+
+### Seed 13: a group of one did not restart
+
+The group had shrunk from three members to one, whose file still listed three. After a kill it refused to start, so there
+was no leader. The refusal is a deliberate guard against a directory from before the group grew, but the manual said to
+edit the files last. The manual and the fault now edit that file first; the server's guard stayed. The recorded part of
+the history had no wrong answer. The refused start had already elected itself in a new term, because the guard runs after
+Raft starts.
+
+In seed 16, one of the `rebalance` fault's commands failed once with "not the leader". Those commands do not retry.
+
+### Review of changed tests, `ec95d63` to `57e23fa`
+
+| Change | Verdict |
+|---|---|
+| `CompleteViewChecker`, in `50cf647` | **Not as strict.** The exemption was needed, but also held if the wiped server's own hello arrived last, or if its successor had never reported the chunk. `096790f` requires both the newest storage id and its report. On `50cf647`, seeds 251369 and 280296 fail with the original check and pass with the narrowed one. The three planted complete-view mistakes are still caught |
+| `FINAL_GAP` | The same on 9 cores or more. **Not as strict** below: 6 to 48 s in place of 3 s makes `TOO_FEW_SUCCESSES` easier, and gives recovery that much more than its 2 minutes. No safety check is affected. Neither version required a write after the last fault; `57e23fa` does |
+| `WriterTest`, many reserves | lost the 5 s between the crash and the pause. Both timings now run |
+| `ReaderActor` | accepted `NOT_FOUND` at any time after a delete and a restore. `57e23fa` limits that to the current step |
+| `ControlPlaneTest`, restarted server | **slightly weaker**: it no longer covers a call made before gRPC publishes its back-off state |
+| `WaitRecorderTest` | expects 100 ms in place of 200 ms: a fault is no longer charged for waiting after the next one begins. Earlier per-fault figures are not strictly comparable |
+| `NamespaceActor`, `RandomEdits`, `RandomizedRun` | new operations dilute the old ones, and every seed runs a different scenario |
+| `SharedCluster` | the Hadoop tests use TLS in place of plaintext |
+| permanent deletes in eight test classes, `MetadataRefillTest`, `OperatorDecisionTest`, `ModuleBoundaryTest` | as strict as before, for the new behavior and modules |
