@@ -62,7 +62,7 @@ An independent check, designed from the manuals. The runs shared 16 cores with o
 | tokens and revocations are durable and act at once; prefixes are whole components; `write` lacks `read` | the power loss runs |
 | not checked here | P6's 30 s and complete view, P7, the expiry of retention, trash and grants, backups, certificate renewal, frame boundaries, resource limits |
 
-All runs had `--concurrent-faults 3`, and lasted 3 to 6 minutes.
+All runs had `--concurrent-faults 3`, and a `--duration` of 2 to 6 minutes.
 
 | Seed | Commit | Metadata servers | TLS | Fault types | Faults | Operations | Result |
 |---|---|---|---|---|---|---|---|
@@ -79,6 +79,7 @@ All runs had `--concurrent-faults 3`, and lasted 3 to 6 minutes.
 | 24 | `57e23fa` | 3 | no | all | 41 | 35,560 | no violation |
 | 25 | `8b236c6` | 3 | yes | all | 44 | 56,639 | no violation |
 | 26 | `8b236c6` | 5 | no | all | 46 | 30,737 | no violation |
+| 27 | `1640975` | 5 | yes | all | 25 | 23,819 | no violation |
 
 C, D and E have the three operator faults. C adds `kill-chunk-servers`, `isolate-leader` and `block-random-links`. D adds
 `wipe-chunk-server`, `roll-back-metadata-server`, `partition-halves` and `isolate-leader-one-way`. E adds

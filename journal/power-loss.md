@@ -77,3 +77,32 @@ A fifth cluster ran scratch builds that omit syncs.
   after the partition healed. That is the vote gate's documented cost, and gives the worst waits of runs 2 and 5.
 - A leader that was cut off in one direction logged the metadata loss warning ("Not serving") seven times, each time less than a
   second before it stepped down. A chunk server had seen the new leader's index. Nothing was lost.
+
+## With TLS, the gateway and operator commands
+
+cached3, file3 and log5 ran with TLS and the settings above. They shared five 2-core metadata machines and four 4-core
+failure domains, and each had a 4-core client machine. For 310 s the load was:
+
+- `fault-test load`, and 50 feeds of five 8 KiB flushes per second, with 4 followers and two roll-overs.
+- HTTPS uploads, reads and deletes through a gateway, and token creations and revocations. At the end every file was
+  read back, the deleted ones after `trash restore --all`, and every token was tried.
+- `transfer-leadership` and `rebalance` in a loop. In its last 90 s, log5 also changed between five and three members.
+
+Power was cut on all chunk servers at 35 s, all metadata servers at 80 and 240 s, all servers at 115 and 277 s, and one
+domain at 178 s, for 22 s. Five partitions, two of them in one direction, followed each other from 160 to 221 s. The
+clients and gateways kept their power.
+
+| Run | Commit | Operations, thousands | Worst flush, s | Acknowledged uploads | Restored files | Result |
+|---|---|---|---|---|---|---|
+| 7 | `96519ad` | 42, 24, 39 | 29, 39, 20 | 1,544 | 567 | passed |
+| 8 | `2f26620` | 29, 43, 29 | 27, 24, 20 | 1,580 | 582 | no violation; two errors were logged |
+
+- In run 8, JRaft logged "Leader stepped down" as an error once, and Netty reported a leaked buffer of a client that the
+  load had crashed on purpose.
+- The waits include JVM starts of up to 17 s, because up to seven servers started on one machine at once.
+- A fourth cluster omitted the sync in `appendDurably`, and its feeds failed in both runs. That control was too coarse:
+  its chunk servers refused to restart. It shows that unsynced writes were dropped, but does not exercise the checkers.
+
+**No later commit has had this test**, because no machines were available for the planned repeat. From `2f26620` to
+`1640975`, no sync call, chunk store or Raft log storage changed. Membership changes, repair and the trash did, and have
+only [local runs](black-box-runs.md) and the simulator, in which seeds 1 to 1,000 passed at `1640975`.
