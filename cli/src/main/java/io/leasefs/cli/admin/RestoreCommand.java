@@ -28,10 +28,11 @@ final class RestoreCommand extends Subcommand {
                 NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER)
                         .credentials(),
                 file);
-        stdout.printLine("Restored. Start metadata server %s.", config.address());
+        stdout.printLine("Restored. Start this server with metadata.addresses=%s.", config.address());
         if (config.memberAddresses().size() > 1) {
             stdout.printLine(
-                    "It is the only member. Start the others with --format on empty data directories, then run:%n"
+                    "Then put the whole list back in its file, start the others with --format on empty data"
+                            + " directories, and run:%n"
                             + "leasefs admin set-members %s",
                     String.join(",", config.memberAddresses()));
         }

@@ -9,8 +9,6 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -19,7 +17,6 @@ import javax.net.ssl.SSLException;
 /** Creates a new group of one member from a backup. Further members join it by a membership change. */
 public final class GroupRestore {
     private static final long PROBE_TIMEOUT_MILLIS = 10_000;
-    private static final String MARKER_FILE = "restored";
 
     private GroupRestore() {}
 
@@ -45,12 +42,7 @@ public final class GroupRestore {
         MetadataDirectory.formatDirectory(config.dataDirectory(), config.clusterId());
         try (var directory = MetadataDirectory.openDirectory(config.dataDirectory(), config.clusterId())) {
             StoredState.createStateFromImage(directory.getPath(), position, image);
-            DurableFiles.replaceFile(directory.getPath().resolve(MARKER_FILE), new byte[0]);
         }
-    }
-
-    static boolean isRestored(Path dataDirectory) {
-        return Files.exists(dataDirectory.resolve(MARKER_FILE));
     }
 
     private static boolean hasLog(String address, ManagedChannel channel) throws IOException {

@@ -96,7 +96,7 @@ final class RaftMember implements AutoCloseable {
     /** A sole member elects itself without a probe, so its directory must not date from before the group grew. */
     private boolean contradictsConfiguration(List<String> storedMembers) {
         if (storedMembers.equals(List.of(context.address()))) {
-            return !context.getPeerAddresses().isEmpty() && !GroupRestore.isRestored(context.dataDirectory());
+            return !context.getPeerAddresses().isEmpty();
         }
         return Collections.disjoint(storedMembers, context.memberAddresses());
     }

@@ -162,7 +162,15 @@ final class BackupRestoreTest {
         LocalCluster.killNodes(metadataServers);
         HealingFixture.deleteDirectory(server.getDataDirectory());
         runRestore(backup, server).assertSuccess();
+        // A copy of this directory must not elect itself after the group has grown again.
+        fixture.runCommand("metadata-server", "--config", server.getConfigFile().toString())
+                .assertFailure("belongs to the group");
+        String settings = Files.readString(server.getConfigFile());
+        Files.writeString(
+                server.getConfigFile(),
+                settings.replaceFirst("metadata.addresses=.*", "metadata.addresses=" + server.getAddress()));
         fixture.nodes.startNode(server);
+        Files.writeString(server.getConfigFile(), settings);
     }
 
     private CommandResult runRestore(Path backup, LocalNode server) throws Exception {
