@@ -140,7 +140,6 @@ final class BackupRestoreTest {
     private void addOtherMembers() throws Exception {
         HealingFixture.deleteDirectory(metadataServers.get(1).getDataDirectory());
         fixture.nodes.startNodes(metadataServers);
-        fixture.waitForAlert("members_differ");
         String members = metadataServers.stream().map(LocalNode::getAddress).collect(joining(","));
         fixture.runCommand("admin", "set-members", members).assertSuccess();
         fixture.runCommand(
@@ -148,6 +147,9 @@ final class BackupRestoreTest {
                         "transfer-leadership",
                         metadataServers.getLast().getAddress())
                 .assertSuccess();
+        fixture.waitForAlert("members_differ");
+        metadataServers.getFirst().stop();
+        fixture.nodes.startNodes(metadataServers);
     }
 
     private Path createBackup(String name) throws Exception {
