@@ -46,8 +46,9 @@ At `50cf647`, seed 7 ran for 60 s with three concurrent faults: 46 faults, 11,33
 An extension of the load after the last fault, meant for slow cores, was reverted: an independent check found that it
 let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUCCESSES` on two busy cores before it. On two
 idle cores a restart of all nine JVMs takes over 20 s, and a whole run held 433 operations, so several types succeeded
-only once. The window after the last fault now holds the same CPU time on every machine: 3 s on 16 cores or more, as
-before, and 24 s on two. It does not depend on anything that the cluster does.
+only once. A window that holds the same CPU time on every machine (3 s on 16 cores, 24 s on two) was tried next. The
+review below found it less strict, so it was reverted too, as was the change to `ControlPlaneTest`. Both tests can
+therefore still fail on a slow or overloaded machine.
 
 ## With access control, the trash and operator procedures
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.BytesValue;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -20,7 +19,6 @@ import io.leasefs.protocol.transport.LoopbackFixture.Endpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -61,10 +59,6 @@ final class ControlPlaneTest {
             for (int attempt = 0; attempt < 10; attempt++) {
                 assertThatThrownBy(() -> callEcho(channel)).hasMessageContaining("UNAVAILABLE");
             }
-            // gRPC fails a call before it publishes the state in which it backs off.
-            var attemptEnd = new CountDownLatch(1);
-            channel.notifyWhenStateChanged(ConnectivityState.CONNECTING, attemptEnd::countDown);
-            attemptEnd.await();
             network.bindControlPlane(address, ECHO_SERVICES);
             assertThat(callEcho(channel)).isEqualTo(REQUEST);
         }

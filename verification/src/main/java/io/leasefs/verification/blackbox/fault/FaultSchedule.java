@@ -24,10 +24,6 @@ import java.util.function.Consumer;
 public final class FaultSchedule {
     private static final Duration MIN_GAP = Duration.ofMillis(500);
     private static final Duration MAX_GAP = Duration.ofSeconds(3);
-    private static final int REFERENCE_CORE_COUNT = 16;
-    /** The time under load after the last fault. On fewer cores it grows, so that it holds as much CPU time. */
-    private static final Duration FINAL_GAP = MAX_GAP.multipliedBy(
-            Math.max(1, REFERENCE_CORE_COUNT / Runtime.getRuntime().availableProcessors()));
 
     private record Injection(Fault fault, Random random) {}
 
@@ -55,7 +51,7 @@ public final class FaultSchedule {
         } catch (ExecutionException e) {
             throw new IOException("fault injection failed: " + Throwables.getRootCause(e), e);
         }
-        Thread.sleep(Duration.ofNanos(Math.max(endNanos - System.nanoTime(), FINAL_GAP.toNanos())));
+        Thread.sleep(Duration.ofNanos(Math.max(endNanos - System.nanoTime(), MAX_GAP.toNanos())));
     }
 
     private int runInjector(Consumer<String> log) throws IOException, InterruptedException {
