@@ -85,3 +85,10 @@ Seeds 1 to 100,000 passed. Of the next 200,000, three failed.
   the same stream now ends the pending delete. `ReportRaceTest` scripts the case.
 
 After those fixes, seeds 1 to 100,000 passed again at `50cf647`.
+
+## A stale deletion after a restore
+
+With the trash, `NOT_FOUND` is no longer final. The reader check first tolerated it at any time after a deletion. Once it
+was limited to the current call, seed 3911 failed: a wait that began after the restore shared a chunk list that had seen
+the deletion. A call that joins an earlier list now repeats it on that error. All 29 planted mistakes were still caught
+at `aebf369`.

@@ -6,6 +6,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
 import java.nio.ByteBuffer;
@@ -141,7 +142,8 @@ public final class AsyncReader {
             return;
         }
         pendingListing.whenComplete((extent, error) -> {
-            if (error instanceof LeaseFsException) {
+            // The file may have been restored since that listing.
+            if (error instanceof LeaseFsException && !(error instanceof NotFoundException)) {
                 result.completeExceptionally(error);
             } else if (!loop.trySubmit(lister)) {
                 result.completeExceptionally(Failures.createClientClosed());

@@ -1,6 +1,7 @@
 package io.leasefs.client.read;
 
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,10 +67,18 @@ final class FileFollower implements FileObserver.Listener {
 
     @Override
     public void onFailure(LeaseFsException cause) {
+        long listRequestCount = getListRequestCount();
         stopObserver();
         List<Waiter> failedWaiters = List.copyOf(waiters);
         waiters.clear();
-        failedWaiters.forEach(waiter -> waiter.result.completeExceptionally(cause));
+        for (Waiter waiter : failedWaiters) {
+            // A list that predates the wait may show a deletion after which the file has been restored.
+            if (cause instanceof NotFoundException && waiter.listRequestCount == listRequestCount) {
+                waitForData(waiter.offset, waiter.result);
+            } else {
+                waiter.result.completeExceptionally(cause);
+            }
+        }
     }
 
     private long getListRequestCount() {

@@ -13,6 +13,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.leasefs.verification.simulation.Envelope;
@@ -84,6 +85,27 @@ class ReaderTest extends SimulatedClientFixture {
             assertThat(targets.get(index).array()).isEqualTo(generateBytes((long) index * CHUNK_BYTES, CHUNK_BYTES));
         }
         assertThat(connectionIds).hasSizeGreaterThan(servers.size());
+    }
+
+    @Test
+    void waitAfterRestoreIgnoresListThatSawTheDeletion() throws IOException {
+        writerClient.writeFile(PATH, generateBytes(0, 1000));
+        AsyncReader reader = cluster.waitForResult(client.openFile(PATH));
+        cluster.waitForResult(writerClient.getAsyncClient().deletePath(PATH, false));
+        MessageRule heldFailure = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(
+                        MetadataResponse.class,
+                        response -> response.getFailure().getCode() == ErrorCode.NOT_FOUND));
+        CompletableFuture<Long> earlierWait = reader.waitForData(1000);
+        cluster.waitUntil(() -> heldFailure.getMatchCount() > 0);
+        cluster.waitForResult(writerClient.getAsyncClient().restorePath(PATH, 0, PATH));
+
+        CompletableFuture<Long> laterWait = reader.waitForData(1000);
+        cluster.runFor(Duration.ofMillis(1));
+        heldFailure.removeRule();
+
+        assertFailure(earlierWait, ErrorCode.NOT_FOUND);
+        assertThat(cluster.waitForResult(laterWait)).isEqualTo(1000);
     }
 
     @Test
