@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.Message;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Connects JRaft's JVM-wide transport extension point to the {@link PeerTransport} of each member. */
@@ -40,6 +42,13 @@ public final class GrpcRpcFactory implements RaftRpcFactory {
      * and a paused peer delays an election and the new leader's first commit.
      */
     private static final class MemberRpcClient implements RpcClient {
+        /**
+         * The heartbeats of a ReadIndex round share one closure with one response field. On JRaft's threads, one per
+         * peer, an acceptance could overwrite a rejection and count twice.
+         */
+        private final ExecutorService heartbeatExecutor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("raft-heartbeat").factory());
+
         private volatile @Nullable PeerTransport transport;
 
         @Override
@@ -57,7 +66,9 @@ public final class GrpcRpcFactory implements RaftRpcFactory {
                 long timeoutMillis) {
             Objects.requireNonNull(transport)
                     .sendRequest(endpoint.toString(), (Message) request, timeoutMillis)
-                    .whenCompleteAsync(callback::complete, callback.executor());
+                    .whenCompleteAsync(
+                            callback::complete,
+                            MemberMessages.isHeartbeat((Message) request) ? heartbeatExecutor : callback.executor());
         }
 
         @Override
@@ -83,6 +94,8 @@ public final class GrpcRpcFactory implements RaftRpcFactory {
         public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
 
         @Override
-        public void shutdown() {}
+        public void shutdown() {
+            heartbeatExecutor.shutdown();
+        }
     }
 }

@@ -78,6 +78,11 @@ final class MemberMessages {
         return prototype.getParserForType().parseFrom(message.getBody());
     }
 
+    /** Tells a heartbeat from JRaft's probe of a follower's log, which has empty data. */
+    static boolean isHeartbeat(Message request) {
+        return request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0 && !append.hasData();
+    }
+
     static boolean passesGate(RequestVoteRequest request, VoteGate gate) {
         return gate.allowsVoteRequest(request.getPreVote(), request.getTerm(), getCandidatePosition(request));
     }

@@ -107,7 +107,7 @@ final class MemberService implements AutoCloseable {
     private ExecutorService selectExecutor(Message request) {
         return switch (request) {
             case InstallSnapshotRequest _, GetFileRequest _ -> imageExecutor;
-            case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> appendExecutor;
+            case AppendEntriesRequest append when !MemberMessages.isHeartbeat(append) -> appendExecutor;
             default -> consensusExecutor;
         };
     }

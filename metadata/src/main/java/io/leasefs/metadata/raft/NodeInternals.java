@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft;
 
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -22,6 +23,17 @@ final class NodeInternals {
             method.invoke(node);
         } catch (InvocationTargetException e) {
             throw new IllegalStateException("cannot start a pre-vote", e);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    /** Must precede all requests to the node. */
+    static void setCommitIndex(NodeImpl node, long commitIndex) {
+        try {
+            Field field = BallotBox.class.getDeclaredField("lastCommittedIndex");
+            field.setAccessible(true);
+            field.setLong(readField(node, "ballotBox"), commitIndex);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported JRaft version", e);
         }

@@ -45,7 +45,7 @@ final class PeerChannel {
         if (!(request instanceof AppendEntriesRequest append)) {
             return startCall(message, timeoutMillis);
         }
-        if (append.getEntriesCount() == 0 && !append.hasData()) {
+        if (MemberMessages.isHeartbeat(append)) {
             if (System.nanoTime() - lastFailureNanos < HEARTBEAT_BACKOFF_NANOS) {
                 return CompletableFuture.failedFuture(new IOException("the member is unreachable"));
             }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Keeps a candidate or leader from completing a majority with a grant, meaning a vote or an acknowledgement of entries,
@@ -25,6 +26,7 @@ final class QuorumFilter {
     private static final long NO_BALLOT = -1;
 
     private final LongSupplier commitIndex;
+    private final Predicate<String> isMember;
     private final Map<String, PeerState> statesByPeer = new HashMap<>();
     private long epoch;
     private long currentBallot;
@@ -38,7 +40,9 @@ final class QuorumFilter {
         long confirmedEpoch;
     }
 
-    QuorumFilter(LongSupplier commitIndex) {
+    /** @param isMember is false for the address of a learner or a removed server, whose grants complete no majority */
+    QuorumFilter(LongSupplier commitIndex, Predicate<String> isMember) {
+        this.isMember = isMember;
         this.commitIndex = commitIndex;
     }
 
@@ -81,6 +85,7 @@ final class QuorumFilter {
                 .filter(entry ->
                         entry.getValue().grantedIndex > decidedIndex && entry.getValue().confirmedEpoch != epoch)
                 .map(Map.Entry::getKey)
+                .filter(isMember)
                 .toList();
     }
 

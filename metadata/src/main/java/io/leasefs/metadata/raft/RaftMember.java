@@ -61,7 +61,11 @@ final class RaftMember implements AutoCloseable {
         state = StoredState.openState(context.withDevice(reserve), stateMachine);
         gate = new VoteGate(context.address(), state.getCondition());
         transport = new PeerTransport(
-                context, gate, arbiter, restartTracker, new QuorumFilter(() -> commitIndex.getAsLong()));
+                context,
+                gate,
+                arbiter,
+                restartTracker,
+                new QuorumFilter(() -> commitIndex.getAsLong(), this::isLoggedMember));
         imageScheduler = new ImageScheduler(context, state.getImageStore());
         admissionControl = new AdmissionControl(context, reserve, imageScheduler);
         admissionControl.measureDiskSpace();
@@ -69,7 +73,12 @@ final class RaftMember implements AutoCloseable {
         maintenanceThread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-maintenance"));
         PeerId peerId = PeerId.parsePeer(context.address());
         NodeManager.getInstance().addAddress(peerId.getEndpoint());
-        node = new NodeImpl(GROUP_ID, peerId);
+        node = new MemberNode(GROUP_ID, peerId);
+        // A member whose log names only itself is elected without a request, first within init. A refill can end at
+        // such a membership of the past, so the member's own vote must pass the gate too.
+        state.getTermFile()
+                .setVoteFilter((_, candidate) ->
+                        !candidate.equals(peerId) || context.getPeerAddresses().isEmpty());
         var options = new MemberOptions(context, state, bridge, transport);
         if (!node.init(options)) {
             throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
@@ -80,8 +89,11 @@ final class RaftMember implements AutoCloseable {
         commitIndex = ((BallotBox) NodeInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         membership = readLoggedMembership();
-        gate.setInitialMembership(membership);
         List<String> storedMembers = Memberships.listAddresses(membership);
+        gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
+        state.getTermFile()
+                .setVoteFilter((term, candidate) ->
+                        !candidate.equals(peerId) || gate.allowsVoteRequest(false, term, getLastPosition(false)));
         if (!state.isIncomplete() && contradictsConfiguration(storedMembers)) {
             close();
             throw new IOException(
@@ -194,9 +206,7 @@ final class RaftMember implements AutoCloseable {
     private Membership readLoggedMembership() {
         ConfigurationEntry entry = logManager.checkAndSetConfiguration(new ConfigurationEntry());
         if (entry.isEmpty()) {
-            return Membership.newBuilder()
-                    .addAllAddresses(context.memberAddresses())
-                    .build();
+            return createConfiguredMembership();
         }
         Membership.Builder logged = Membership.newBuilder()
                 .setTerm(entry.getId().getTerm())
@@ -205,6 +215,16 @@ final class RaftMember implements AutoCloseable {
         entry.getOldConf()
                 .forEach(peer -> logged.addOldAddresses(peer.getEndpoint().toString()));
         return logged.build();
+    }
+
+    private Membership createConfiguredMembership() {
+        return Membership.newBuilder()
+                .addAllAddresses(context.memberAddresses())
+                .build();
+    }
+
+    private boolean isLoggedMember(String address) {
+        return Memberships.listAddresses(readLoggedMembership()).contains(address);
     }
 
     private void refreshMembership() {

@@ -176,6 +176,10 @@ final class StoredState implements JRaftServiceFactory {
         return termFile.getTerm();
     }
 
+    TermFile getTermFile() {
+        return termFile;
+    }
+
     SegmentLog getLog() {
         return log;
     }

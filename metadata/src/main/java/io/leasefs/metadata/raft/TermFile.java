@@ -9,12 +9,14 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** The current term and vote. Unlike JRaft's own file it has a checksum, and it is not rewritten at shutdown. */
 final class TermFile implements RaftMetaStorage {
     private final Path file;
     private final Consumer<Throwable> onFatalError;
+    private volatile BiPredicate<Long, PeerId> voteFilter = (_, _) -> true;
     private volatile long term;
     private volatile PeerId votedFor = PeerId.emptyPeer();
 
@@ -39,8 +41,18 @@ final class TermFile implements RaftMetaStorage {
         DurableFiles.writeChecksummedFile(file, output.toByteArray());
     }
 
+    /** Refuses each vote, given as term and candidate, that fails {@code voteFilter}. JRaft then does not cast it. */
+    void setVoteFilter(BiPredicate<Long, PeerId> voteFilter) {
+        this.voteFilter = voteFilter;
+    }
+
     @Override
     public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+        // JRaft keeps a refused term and vote in memory, so they are stored too.
+        return storeVote(newTerm, candidate) && voteFilter.test(newTerm, candidate);
+    }
+
+    private boolean storeVote(long newTerm, PeerId candidate) {
         try {
             writeFile(file, newTerm, candidate);
         } catch (IOException e) {

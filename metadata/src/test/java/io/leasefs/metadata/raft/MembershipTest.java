@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,6 +168,96 @@ class MembershipTest {
         firstMembers.subList(0, 2).forEach(TestMember::stop);
         group.commitEntries(3);
         group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    /** The old members lack the change, so they elect a leader while the new members still confirm the old one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void newMembersAloneConfirmNoReadDuringChange(int newMemberCount) throws IOException {
+        while (group.members.size() < newMemberCount) {
+            group.addMember();
+        }
+        TestMember oldLeader = logUncommittedChange(leader -> newMemberCount == 1 ? List.of(leader) : group.members);
+        oldLeader.dropsRequest = (peer, _) -> firstMembers.contains(peer);
+
+        assertThat(oldLeader.readEntries().join()).isEmpty();
+    }
+
+    @Test
+    void leadsAgainAfterRestartWithUncommittedChangeToOneMember() throws IOException {
+        TestMember oldLeader = logUncommittedChange(List::of);
+        for (int index = 0; index < 20; index++) {
+            oldLeader.submitEntry(oldLeader.stateMachine.leaderTerm, "uncommitted");
+        }
+        waitUntil("it steps down", () -> !oldLeader.isLeader());
+        oldLeader.stop();
+        group.members.forEach(member -> member.dropsRequest = (_, _) -> false);
+        group.commitEntries(1);
+        oldLeader.start();
+
+        group.assertAcknowledgedEntriesEverywhere();
+        transferLeadership(oldLeader);
+        group.commitEntries(1);
+        assertThat(oldLeader.stateMachine.entries).doesNotContain("uncommitted");
+    }
+
+    /** A restored group starts in the same way. JRaft elects a sole member without a request that the gate could drop. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refilledMemberDoesNotLeadOnImageInWhichItIsSoleMember(boolean isRestarted) throws IOException {
+        TestMember firstMember = firstMembers.getFirst();
+        for (TestMember member : firstMembers) {
+            member.stop();
+            DurableFiles.deletePath(member.directory);
+        }
+        group.acknowledgedEntries.clear();
+        firstMember.configuredAddresses = List.of(firstMember.address);
+        TestGroup.startMembers(firstMembers);
+        group.commitEntriesUntil("the log is purged", firstMember::hasPurgedLog);
+        setMembers(firstMembers);
+        group.commitEntries(1);
+        group.assertAcknowledgedEntriesEverywhere();
+        firstMember.stop();
+        DurableFiles.deletePath(firstMember.directory);
+        firstMember.configuredAddresses = group.getAddresses();
+        firstMembers.forEach(member -> member.dropsRequest = (peer, request) -> peer.equals(firstMember)
+                && request instanceof AppendEntriesRequest append
+                && append.getEntriesCount() > 0);
+        firstMember.start();
+        waitUntil("it has the image", () -> !firstMember.stateMachine.entries.isEmpty());
+
+        group.getOtherMembers(firstMember).forEach(TestMember::stop);
+        if (isRestarted) {
+            firstMember.stop();
+            firstMember.start();
+        }
+
+        group.assertNoElection();
+        firstMembers.forEach(member -> member.dropsRequest = (_, _) -> false);
+        TestGroup.startMembers(group.getOtherMembers(firstMember));
+        group.commitEntries(1);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    /** Returns a leader that has logged both member lists, and since then reaches no other old member. */
+    private TestMember logUncommittedChange(Function<TestMember, List<TestMember>> selectMembers) {
+        var changingLeader = new CompletableFuture<TestMember>();
+        for (TestMember member : firstMembers) {
+            member.dropsRequest = (peer, request) -> {
+                if (request instanceof AppendEntriesRequest append
+                        && append.getEntriesList().stream().anyMatch(entry -> entry.getOldPeersCount() > 0)) {
+                    changingLeader.complete(member);
+                }
+                return member.equals(changingLeader.getNow(null)) && firstMembers.contains(peer);
+            };
+        }
+        waitUntil("a leader has logged the change", () -> {
+            TestMember leader = group.waitForLeader();
+            CompletableFuture.anyOf(leader.startSettingMembers(selectMembers.apply(leader)), changingLeader)
+                    .join();
+            return changingLeader.isDone();
+        });
+        return changingLeader.join();
     }
 
     private static boolean hasGrownMembership(Message request, boolean isJoint) {

@@ -18,7 +18,7 @@ class QuorumFilterTest {
             .buildPartial();
 
     private long commitIndex = 7;
-    private final QuorumFilter filter = new QuorumFilter(() -> commitIndex);
+    private final QuorumFilter filter = new QuorumFilter(() -> commitIndex, peer -> !peer.equals("learner"));
 
     private static Message createVoteRequest(long term) {
         return RequestVoteRequest.newBuilder().setTerm(term).buildPartial();
@@ -64,6 +64,13 @@ class QuorumFilterTest {
         assertThat(requestGrant("c", APPEND_INDEX_8, 2, 20)).isFalse();
 
         commitIndex = 8;
+
+        assertThat(requestGrant("c", APPEND_INDEX_8, 2, 20)).isTrue();
+    }
+
+    @Test
+    void needsNoConfirmationFromLearner() {
+        assertThat(requestGrant("learner", APPEND_INDEX_8, 1, 10)).isTrue();
 
         assertThat(requestGrant("c", APPEND_INDEX_8, 2, 20)).isTrue();
     }

@@ -75,6 +75,33 @@ class ReplicationTest {
         }
     }
 
+    /** One follower accepts each heartbeat while another rejects it. Appends keep the leader from stepping down. */
+    @Test
+    void readBarrierCountsNoRejectedHeartbeat() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            long term = leader.getStatus().getTerm();
+            TestMember acceptingMember = group.getOtherMembers(leader).getFirst();
+            TestMember rejectingMember = group.getOtherMembers(leader).getLast();
+            rejectingMember.stop();
+            DurableFiles.deletePath(rejectingMember.directory);
+            leader.dropsRequest = (peer, _) -> peer.equals(rejectingMember);
+            rejectingMember.start();
+            leader.dropsRequest = (peer, request) -> !peer.equals(acceptingMember)
+                    && MemberMessages.isHeartbeat(request) != peer.equals(rejectingMember);
+
+            for (int round = 0; round < 5000; round++) {
+                leader.submitEntry(term, "entry");
+                boolean isConfirmed = leader.readEntries().join().isPresent();
+                assertThat(isConfirmed && leader.getStatus().getTerm() == term)
+                        .as("two of five members confirm round %d", round)
+                        .isFalse();
+            }
+        }
+    }
+
     @Test
     void readBarrierWaitsUntilSlowEventLoopHasAppliedCommittedEntries() throws IOException {
         try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {

@@ -1,0 +1,51 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
+
+/** JRaft's node, corrected where it takes a quorum from the new member list alone during a membership change. */
+final class MemberNode extends NodeImpl {
+    MemberNode(String groupId, PeerId peerId) {
+        super(groupId, peerId);
+    }
+
+    /** If the last membership in the log has one member, JRaft takes the whole log as committed, even on a follower. */
+    @Override
+    public boolean init(NodeOptions options) {
+        if (!super.init(options)) {
+            return false;
+        }
+        writeLock.lock();
+        try {
+            if (!isLeader(false)) {
+                NodeInternals.setCommitIndex(this, getLastAppliedLogIndex());
+            }
+        } finally {
+            writeLock.unlock();
+        }
+        return true;
+    }
+
+    /** JRaft confirms a read without the old members, and counts the leader even if it is not among the new ones. */
+    @Override
+    public void handleReadIndexRequest(ReadIndexRequest request, RpcResponseClosure<ReadIndexResponse> done) {
+        readLock.lock();
+        try {
+            var membership = (ConfigurationEntry) NodeInternals.readField(this, "conf");
+            if (isLeader(false) && !(membership.isStable() && membership.contains(getServerId()))) {
+                done.run(new Status(RaftError.EAGAIN, "a membership change is in progress"));
+            } else {
+                super.handleReadIndexRequest(request, done);
+            }
+        } finally {
+            readLock.unlock();
+        }
+    }
+}
