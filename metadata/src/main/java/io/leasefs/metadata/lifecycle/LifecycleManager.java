@@ -28,7 +28,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's duties for retention and the trash. Each runs in bounded steps, with at most one edit in flight. */
+/** The leader's tasks for retention and the trash. Each runs in bounded steps, with at most one edit in flight. */
 public final class LifecycleManager {
     /** A failover loses the time since the last entry, so an idle leader logs the expiry clock this often. */
     private static final long CLOCK_LOG_INTERVAL_MILLIS = 60_000;
@@ -67,7 +67,7 @@ public final class LifecycleManager {
     }
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */
-    public void runPeriodicDuties() {
+    public void runPeriodicWork() {
         if (!state.getMaintenance().getIsExpirySuspended()) {
             purgeEntries();
             expireFiles();

@@ -43,6 +43,11 @@ public final class ChunkServerTable {
         return Collections.unmodifiableCollection(serversByStorageId.values());
     }
 
+    /** Returns whether {@code server} is neither declared dead nor decommissioned. */
+    public static boolean isInService(ChunkServerRecord server) {
+        return !server.getIsDead() && server.getDecommissionId() == 0;
+    }
+
     void registerServer(ChunkServerRecord server) {
         ChunkServerRecord nameOwner = findServerByName(server.getName());
         putServer(server.toBuilder()
@@ -57,7 +62,7 @@ public final class ChunkServerTable {
             return;
         }
         long remainingCount = getServers().stream()
-                .filter(other -> !other.equals(server) && !other.getIsDead() && other.getDecommissionId() == 0)
+                .filter(other -> !other.equals(server) && isInService(other))
                 .count();
         if (isStart && remainingCount < Protocols.REPLICA_COUNT) {
             throw LeaseFsException.create(

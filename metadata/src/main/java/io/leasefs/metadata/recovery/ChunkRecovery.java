@@ -12,7 +12,6 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
-import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -31,21 +30,21 @@ final class ChunkRecovery {
     private final LeaderScope scope;
     private final ChunkId chunkId;
     private final long pipelineId;
-    private final long epoch;
+    private final long version;
     private final List<Member> members = new ArrayList<>();
     private final List<FinishedCopy> finishedCopies = new ArrayList<>();
     private final CopyAttempts copyAttempts = new CopyAttempts();
 
-    ChunkRecovery(LeaderScope scope, long fileId, long epoch, AddChunk chunk) {
+    ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
-        this.epoch = epoch;
+        this.version = version;
         chunkId = new ChunkId(fileId, chunk.getChunkIndex());
         pipelineId = chunk.getPipelineId();
         chunk.getMemberStorageIdsList().forEach(storageId -> members.add(new Member(storageId)));
     }
 
     long getVersion() {
-        return epoch;
+        return version;
     }
 
     int getChunkIndex() {
@@ -65,12 +64,7 @@ final class ChunkRecovery {
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
             }
-            FenceReplica.Builder fence = FenceReplica.newBuilder()
-                    .setFileId(chunkId.fileId())
-                    .setChunkIndex(chunkId.chunkIndex())
-                    .setPipelineId(pipelineId)
-                    .setVersion(epoch);
-            if (scope.commands().addCommand(stream, command -> command.addFences(fence))) {
+            if (scope.commands().addFence(stream, chunkId, pipelineId, version)) {
                 if (member.stream == null) {
                     member.firstFenceNanos = scope.getNanos();
                 }
@@ -82,7 +76,7 @@ final class ChunkRecovery {
 
     void recordAnswer(ReportStream stream, FenceResult answer) {
         for (Member member : members) {
-            if (member.stream == stream && answer.getVersion() == epoch) {
+            if (member.stream == stream && answer.getVersion() == version) {
                 member.answer = answer;
             }
         }
@@ -169,32 +163,20 @@ final class ChunkRecovery {
         List<CopyRequest.Source> sources = new ArrayList<>();
         List<ServerState> excludedServers = new ArrayList<>();
         for (Member member : members) {
-            // A member's replica may be replaced only if it is fenced, and is too short or stale for the seal. With
-            // three servers there is no other target.
             ServerState server = scope.directory().findServer(member.storageId);
-            if (server == null
-                    || (member.answer != null
-                            && !member.answer.getIsContinuous()
-                            && (!coversSeal(member.answer.getDurable(), seal)
-                                    || (member.lacksVersion() && !member.equals(bestSource))))) {
+            if (server == null || member.isReplaceable(seal, bestSource)) {
                 continue;
             }
             excludedServers.add(server);
             if (member.holdsExtent(selectedAnswer.getDurable()) && server.isResponsive()) {
-                sources.add(new CopyRequest.Source(server, epoch));
+                sources.add(new CopyRequest.Source(server, version));
             }
         }
-        for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
-            if (replica.hasData()
-                    && (replica.getState() != ReplicaState.UNSEALED
-                            || replica.report().getPipelineId() != pipelineId)) {
-                excludedServers.add(replica.stream().getServer());
-            }
-        }
+        excludedServers.addAll(listHoldersOfOtherData());
         CopyReplica command = CopyReplica.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
-                .setVersion(epoch)
+                .setVersion(version)
                 .setExtent(selectedAnswer.getDurable())
                 .setPipelineId(pipelineId)
                 .build();
@@ -209,6 +191,16 @@ final class ChunkRecovery {
                     }
                     onCopyEnd.run();
                 });
+    }
+
+    /** Returns the servers whose replica of this chunk id has packets that did not come from this pipeline. */
+    private List<ServerState> listHoldersOfOtherData() {
+        return scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
+                .filter(TrackedReplica::hasData)
+                .filter(replica -> replica.getState() != ReplicaState.UNSEALED
+                        || replica.report().getPipelineId() != pipelineId)
+                .map(replica -> replica.stream().getServer())
+                .toList();
     }
 
     private static boolean coversSeal(Progress extent, ChunkSeal seal) {
@@ -237,6 +229,16 @@ final class ChunkRecovery {
         /** Returns whether the member answered with a replica that will be stale, for lack of the new version. */
         boolean lacksVersion() {
             return answer != null && answer.getIsPresent() && !answer.getIsVersionDurable();
+        }
+
+        /**
+         * Returns whether a copy may replace this member's replica: it is fenced, and too short or stale for {@code seal}.
+         * With three servers there is no other target.
+         */
+        boolean isReplaceable(ChunkSeal seal, Member bestSource) {
+            return answer != null
+                    && !answer.getIsContinuous()
+                    && (!coversSeal(answer.getDurable(), seal) || (lacksVersion() && !equals(bestSource)));
         }
 
         boolean holdsExtent(Progress extent) {

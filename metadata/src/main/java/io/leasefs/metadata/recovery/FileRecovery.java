@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The recovery of one file at one epoch. Every call of {@link #advance} decides again from the answers at hand, and
+ * The recovery of one file at one epoch. Every call of {@link #advanceRecovery} decides again from the answers at hand, and
  * nothing is cut before the decision commits, so any leader can repeat any step.
  */
 final class FileRecovery {
@@ -79,7 +79,7 @@ final class FileRecovery {
      *
      * @param copies null while the view is incomplete
      */
-    void advance(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
+    void advanceRecovery(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
         if (isEditInFlight || (isRestored && copies == null && !acceptsLoss)) {
             return;
         }

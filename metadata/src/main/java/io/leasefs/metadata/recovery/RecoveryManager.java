@@ -8,6 +8,7 @@ import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
@@ -17,7 +18,6 @@ import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.MetadataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,10 @@ public final class RecoveryManager {
     private final CopyScheduler copies;
     private final PacedWork polls;
     private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
-    private final LongLinkedOpenHashSet readyFileIds = new LongLinkedOpenHashSet();
+    private final WorkQueue<Long> readyFileIds;
     private final Long2ObjectLinkedOpenHashMap<Consumer<MetadataResponse>> operatorCallbacks =
             new Long2ObjectLinkedOpenHashMap<>();
     private long startedCount;
-    private boolean isStepScheduled;
     private boolean isClosed;
 
     /** Resumes the recoveries that earlier leaders left unfinished. */
@@ -49,6 +48,7 @@ public final class RecoveryManager {
         this.isViewComplete = isViewComplete;
         this.copies = copies;
         polls = new PacedWork(scope.loop(), this::pollFiles);
+        readyFileIds = new WorkQueue<>(scope.loop(), MAX_FILES_PER_STEP, this::advanceRecovery);
         for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
             onFileChanged(fileId, scope.state().getNamespace().findFile(fileId));
         }
@@ -56,6 +56,7 @@ public final class RecoveryManager {
 
     public void close() {
         isClosed = true;
+        readyFileIds.close();
         operatorCallbacks.values().forEach(callback -> callback.accept(Responses.NOT_LEADER));
         operatorCallbacks.clear();
     }
@@ -67,7 +68,7 @@ public final class RecoveryManager {
             if (recovery == null || recovery.getEpoch() != file.epoch()) {
                 recoveries.put(fileId, new FileRecovery(scope, file));
                 startedCount++;
-                markReady(fileId);
+                readyFileIds.addItem(fileId);
             }
         } else if (recovery != null) {
             recoveries.remove(fileId);
@@ -83,7 +84,7 @@ public final class RecoveryManager {
             FileRecovery recovery = recoveries.get(result.getFileId());
             if (recovery != null) {
                 recovery.recordAnswer(stream, result);
-                markReady(result.getFileId());
+                readyFileIds.addItem(result.getFileId());
             }
         }
     }
@@ -103,7 +104,7 @@ public final class RecoveryManager {
         for (int count = Math.min(recoveries.size(), maxCount); count > 0; count--) {
             long fileId = recoveries.firstLongKey();
             recoveries.getAndMoveToLast(fileId);
-            markReady(fileId);
+            readyFileIds.addItem(fileId);
         }
         return !isClosed;
     }
@@ -119,7 +120,7 @@ public final class RecoveryManager {
         }
         recovery.acceptLoss();
         operatorCallbacks.merge(file.id(), callback, Consumer::andThen);
-        markReady(file.id());
+        readyFileIds.addItem(file.id());
     }
 
     public void describeRecoveries(ClusterStatus.Builder status) {
@@ -142,30 +143,10 @@ public final class RecoveryManager {
                 });
     }
 
-    private void markReady(long fileId) {
-        readyFileIds.add(fileId);
-        scheduleStep();
-    }
-
-    private void scheduleStep() {
-        if (!isStepScheduled && !readyFileIds.isEmpty()) {
-            isStepScheduled = true;
-            scope.loop().execute(this::advanceReadyFiles);
+    private void advanceRecovery(long fileId) {
+        FileRecovery recovery = recoveries.get(fileId);
+        if (recovery != null) {
+            recovery.advanceRecovery(isViewComplete.getAsBoolean() ? copies : null, () -> readyFileIds.addItem(fileId));
         }
-    }
-
-    private void advanceReadyFiles() {
-        if (isClosed) {
-            return;
-        }
-        for (int count = 0; count < MAX_FILES_PER_STEP && !readyFileIds.isEmpty(); count++) {
-            long fileId = readyFileIds.removeFirstLong();
-            FileRecovery recovery = recoveries.get(fileId);
-            if (recovery != null) {
-                recovery.advance(isViewComplete.getAsBoolean() ? copies : null, () -> markReady(fileId));
-            }
-        }
-        isStepScheduled = false;
-        scheduleStep();
     }
 }

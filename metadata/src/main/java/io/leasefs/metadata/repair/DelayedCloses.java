@@ -34,12 +34,12 @@ final class DelayedCloses {
             Consumer<MetadataResponse> callback) {}
 
     private final LeaderScope scope;
-    private final ChunkReconciler reconciler;
+    private final CopyPlanner copyPlanner;
     private List<DelayedClose> closes = new ArrayList<>();
 
-    DelayedCloses(LeaderScope scope, ChunkReconciler reconciler) {
+    DelayedCloses(LeaderScope scope, CopyPlanner copyPlanner) {
         this.scope = scope;
-        this.reconciler = reconciler;
+        this.copyPlanner = copyPlanner;
     }
 
     void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
@@ -74,7 +74,7 @@ final class DelayedCloses {
     private void advanceClose(DelayedClose close) {
         close.attemptsByChunk()
                 .entrySet()
-                .removeIf(entry -> !reconciler.copyLastResponsiveReplica(entry.getKey(), entry.getValue()));
+                .removeIf(entry -> !copyPlanner.copyLastResponsiveReplica(entry.getKey(), entry.getValue()));
         if (close.attemptsByChunk().isEmpty() || scope.getNanos() >= close.deadlineNanos()) {
             close.callback().accept(close.response());
         } else {

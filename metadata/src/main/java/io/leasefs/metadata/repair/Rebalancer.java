@@ -2,6 +2,7 @@ package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.report.Alerts.createAlert;
 
+import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.repair.CopyRequest.Source;
@@ -110,7 +111,7 @@ final class Rebalancer {
     private boolean areAllMembersLive() {
         return balancesByServer.size()
                 == scope.state().getChunkServers().getServers().stream()
-                        .filter(server -> !server.getIsDead() && server.getDecommissionId() == 0)
+                        .filter(ChunkServerTable::isInService)
                         .count();
     }
 
@@ -186,22 +187,22 @@ final class Rebalancer {
                         && !isThrottled(source)
                         && !deletes.isPending(target.getServer().getStorageId(), chunkId)
                         && ReplicaPlacer.allowsMove(holders, source.getServer(), target.getServer())) {
-                    var census = new SealedChunkCensus(file, chunkId.chunkIndex(), replicas);
-                    tryStartMove(chunkId, census, holders, new Move(source.getServer(), target.getServer()));
+                    var chunk = new SealedChunkState(file, chunkId.chunkIndex(), replicas);
+                    tryStartMove(chunkId, chunk, holders, new Move(source.getServer(), target.getServer()));
                     return;
                 }
             }
         }
     }
 
-    private void tryStartMove(ChunkId chunkId, SealedChunkCensus census, List<ServerState> holders, Move move) {
+    private void tryStartMove(ChunkId chunkId, SealedChunkState chunk, List<ServerState> holders, Move move) {
         // Repair may occupy the servers now, but the chunk is movable.
         lastActivePassCount = cursor.getPassCount();
         List<Source> sources = holders.stream()
-                .map(holder -> new Source(holder, census.version))
+                .map(holder -> new Source(holder, chunk.version))
                 .toList();
         var request = new CopyRequest(
-                census.createCopyCommand(chunkId),
+                chunk.createCopyCommand(chunkId),
                 sources.stream()
                         .filter(source -> source.server().equals(move.source))
                         .toList(),
@@ -217,8 +218,8 @@ final class Rebalancer {
         if (isStarted) {
             movesByChunk.put(chunkId, move);
             recordMove(move);
-            chargeServer(move.source, census.endOffset - census.startOffset);
-            chargeServer(move.target, census.endOffset - census.startOffset);
+            chargeServer(move.source, chunk.endOffset - chunk.startOffset);
+            chargeServer(move.target, chunk.endOffset - chunk.startOffset);
         }
     }
 

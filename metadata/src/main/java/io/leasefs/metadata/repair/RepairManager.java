@@ -8,6 +8,7 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -16,7 +17,6 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -46,10 +46,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final ChunkReconciler reconciler;
     private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
-    private final LinkedHashSet<ChunkId> changedChunks = new LinkedHashSet<>();
+    private final UnknownReplicas unknownReplicas;
+    private final WorkQueue<ChunkId> changedChunks;
     private final PacedWork queueVisits;
     private final PacedWork deletedFileVisits;
-    private boolean isStepScheduled;
     private boolean isClosed;
 
     public RepairManager(
@@ -60,25 +60,24 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         deletedFiles = new DeletedFileQueue(scope.replicas());
         deletes = new PendingDeletes(scope);
         rebalancer = new Rebalancer(scope, copies, deletes);
-        reconciler = new ChunkReconciler(
-                scope,
-                isViewComplete,
-                queue,
-                deletes,
-                copies,
-                rebalancer,
-                () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
+        unknownReplicas = new UnknownReplicas(scope, deletes);
+        var copyPlanner = new CopyPlanner(
+                scope, isViewComplete, queue, deletes, copies, () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
+        reconciler =
+                new ChunkReconciler(scope, isViewComplete, queue, deletes, copyPlanner, rebalancer, unknownReplicas);
+        changedChunks = new WorkQueue<>(scope.loop(), MAX_CHANGED_CHUNKS_PER_STEP, this::reconcileChunk);
         queueVisits = new PacedWork(scope.loop(), chunkCount -> {
             visitQueue(chunkCount);
             return true;
         });
         deletedFileVisits =
                 new PacedWork(scope.loop(), chunkCount -> deletedFiles.visitChunks(chunkCount, this::reconcileChunk));
-        delayedCloses = new DelayedCloses(scope, reconciler);
+        delayedCloses = new DelayedCloses(scope, copyPlanner);
     }
 
     public void close() {
         isClosed = true;
+        changedChunks.close();
         queueVisits.cancelItems();
         deletedFileVisits.cancelItems();
         delayedCloses.redirectCloses();
@@ -162,13 +161,13 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
         }
-        reconciler.scheduleUnknownReplicaDeletion();
+        unknownReplicas.scheduleDeletion();
     }
 
     public void describeRepair(ClusterStatus.Builder status) {
         rebalancer.describeRebalance(status);
         long missingCount = queue.countChunks(0);
-        long unknownCount = reconciler.getUnknownReplicaCount()
+        long unknownCount = unknownReplicas.getReplicaCount()
                 + scope.directory().getServers().stream()
                         .mapToLong(server -> server.getStream().getUntrackedReplicaCount())
                         .sum();
@@ -224,29 +223,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     }
 
     private void markChanged(ChunkId chunkId) {
-        if (changedChunks.size() >= MAX_CHANGED_CHUNKS) {
+        if (changedChunks.getItemCount() >= MAX_CHANGED_CHUNKS) {
             sweeper.requestSweep();
             return;
         }
-        changedChunks.add(chunkId);
-        scheduleStep();
-    }
-
-    private void scheduleStep() {
-        if (!isStepScheduled && !changedChunks.isEmpty()) {
-            isStepScheduled = true;
-            scope.loop().execute(this::reconcileChangedChunks);
-        }
-    }
-
-    private void reconcileChangedChunks() {
-        if (isClosed) {
-            return;
-        }
-        for (int count = 0; count < MAX_CHANGED_CHUNKS_PER_STEP && !changedChunks.isEmpty(); count++) {
-            reconcileChunk(changedChunks.removeFirst());
-        }
-        isStepScheduled = false;
-        scheduleStep();
+        changedChunks.addItem(chunkId);
     }
 }

@@ -1,7 +1,9 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.ReportCommand;
 import java.util.LinkedHashMap;
@@ -30,6 +32,16 @@ public final class CommandSender {
     /** Sends the term and the applied position, unless the stream is closed or congested. */
     public void sendPosition(ReportStream stream) {
         addCommand(stream, _ -> {});
+    }
+
+    /** Adds a fence, as {@link #addCommand} does. */
+    public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version) {
+        FenceReplica.Builder fence = FenceReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setPipelineId(pipelineId)
+                .setVersion(version);
+        return addCommand(stream, command -> command.addFences(fence));
     }
 
     /**

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** What all storage duties of one term share. Every timeout in them runs on {@code leaseClock}. */
+/** What all storage components of one term share. Every timeout in them runs on {@code leaseClock}. */
 public record LeaderScope(
         LeaderTerm term,
         EventLoop loop,

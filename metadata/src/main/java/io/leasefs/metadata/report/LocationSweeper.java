@@ -125,8 +125,7 @@ public final class LocationSweeper {
         private final IntPredicate isSlotRetired = retiredSlotSet::get;
         private final BitSet nonMemberSlots = slots.selectSlots(server -> !server.isMember());
         private final BitSet decommissionedSlots = slots.selectSlots(ServerState::isDecommissioned);
-        private final BitSet servingSlots =
-                slots.selectSlots(server -> server.isMember() && !server.isDecommissioned());
+        private final BitSet servingSlots = slots.selectSlots(ServerState::isInService);
         private final boolean collectsFindings = listener != null;
         private final boolean checksDomains = collectsFindings && directory.hasSeveralDomains();
         private final int[] domainNumbers = slots.numberDomains();

@@ -62,8 +62,7 @@ public final class ServerDirectory {
     public ReplicaPlacer<ServerState> getPlacer() {
         if (placer == null) {
             placer = new ReplicaPlacer<>(servers.values().stream()
-                    .filter(server ->
-                            server.isResponsive && server.isMember() && !server.isDecommissioned() && hasSpace(server))
+                    .filter(server -> server.isResponsive && server.isInService() && hasSpace(server))
                     .toList());
         }
         return placer;
@@ -73,7 +72,7 @@ public final class ServerDirectory {
     public boolean hasSeveralDomains() {
         if (hasSeveralDomains == null) {
             hasSeveralDomains = servers.values().stream()
-                    .filter(server -> server.isMember() && !server.isDecommissioned())
+                    .filter(ServerState::isInService)
                     .map(ServerState::getFailureDomain)
                     .distinct()
                     .skip(1)

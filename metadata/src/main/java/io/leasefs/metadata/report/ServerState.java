@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.placement.PlacementCandidate;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -67,6 +68,11 @@ public final class ServerState implements PlacementCandidate {
     /** Returns whether the server is registered and not declared dead, so that its replicas count. */
     public boolean isMember() {
         return registration != null && !registration.getIsDead();
+    }
+
+    /** Returns whether the server is a member and is not decommissioned. */
+    public boolean isInService() {
+        return registration != null && ChunkServerTable.isInService(registration);
     }
 
     /** Returns the logged {@code decommission_id}, or 0. */

@@ -23,7 +23,7 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The unlogged state and the periodic duties of one term of leadership. All of it is dropped when the term ends. */
+/** The unlogged state and the periodic work of one term of leadership. All of it is dropped when the term ends. */
 public final class Leader implements LeaderContext {
     private static final Edit RECLAIM_EDIT =
             Edit.newBuilder().setReclaimInodeCount(512).build();
@@ -61,7 +61,7 @@ public final class Leader implements LeaderContext {
 
     public void start() {
         storage.onLeaderStart(this);
-        leaseClock.start(this::runPeriodicDuties);
+        leaseClock.start(this::runPeriodicWork);
     }
 
     public void stop() {
@@ -130,10 +130,10 @@ public final class Leader implements LeaderContext {
         }
     }
 
-    private void runPeriodicDuties() {
+    private void runPeriodicWork() {
         if (storage.findServiceRefusal() == null) {
             sessionMonitor.expireSessions();
-            lifecycle.runPeriodicDuties();
+            lifecycle.runPeriodicWork();
             reclaimInodes();
         } else {
             sessionMonitor.renewAllSessions();

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.MetadataSettings;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.LifecycleManager;
@@ -13,6 +14,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -65,30 +67,14 @@ final class RequestHandler {
         switch (request.getBodyCase()) {
             case PING -> callback.accept(Responses.SUCCESS);
             case EDIT -> proposeClientEdit(request.getEdit(), callback);
-            case OPEN_SESSION ->
-                editBatcher.proposeEdit(
-                        Edit.newBuilder()
-                                .setOpenSession(request.getOpenSession().getDefaultInstanceForType())
-                                .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(request.getToken()))
-                                .build(),
-                        response -> callback.accept(addSessionSettings(response)));
+            case OPEN_SESSION -> openSession(request.getToken(), callback);
             case CLOSE_SESSION_ID ->
                 editBatcher.proposeEdit(
                         Edit.newBuilder()
                                 .setEndSessionId(request.getCloseSessionId())
                                 .build(),
                         callback);
-            case RENEW_SESSION_ID -> {
-                sessionMonitor.renewSession(request.getRenewSessionId());
-                if (sessionMonitor.canConfirmRenewal(request.getRenewSessionId())) {
-                    callback.accept(Responses.SUCCESS);
-                    return;
-                }
-                answerRead(callback, response -> {
-                    state.getSessions().checkSession(request.getRenewSessionId());
-                    return response;
-                });
-            }
+            case RENEW_SESSION_ID -> renewSession(request.getRenewSessionId(), callback);
             case STAT_PATH ->
                 answerRead(callback, response -> response.setStatus(reader.getStatus(request.getStatPath())));
             case LIST -> answerRead(callback, response -> response.setListing(reader.listDirectory(request.getList())));
@@ -114,6 +100,27 @@ final class RequestHandler {
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
         }
+    }
+
+    private void openSession(ByteString token, Consumer<MetadataResponse> callback) {
+        editBatcher.proposeEdit(
+                Edit.newBuilder()
+                        .setOpenSession(Empty.getDefaultInstance())
+                        .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(token))
+                        .build(),
+                response -> callback.accept(addSessionSettings(response)));
+    }
+
+    private void renewSession(long sessionId, Consumer<MetadataResponse> callback) {
+        sessionMonitor.renewSession(sessionId);
+        if (sessionMonitor.canConfirmRenewal(sessionId)) {
+            callback.accept(Responses.SUCCESS);
+            return;
+        }
+        answerRead(callback, response -> {
+            state.getSessions().checkSession(sessionId);
+            return response;
+        });
     }
 
     private void allocatePipeline(AllocatePipeline request, Consumer<MetadataResponse> callback) {

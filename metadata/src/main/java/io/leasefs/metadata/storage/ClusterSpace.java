@@ -20,7 +20,7 @@ public record ClusterSpace(int serverCount, int writableServerCount, double avai
             ChunkServerTable registrations, ServerDirectory directory, long chunkSizeBytes) {
         var usages = new ArrayList<ServerUsage>();
         for (ChunkServerRecord registration : registrations.getServers()) {
-            if (!registration.getIsDead() && registration.getDecommissionId() == 0) {
+            if (ChunkServerTable.isInService(registration)) {
                 ServerState server = directory.findServer(registration.getStorageId());
                 if (server == null) {
                     return null;

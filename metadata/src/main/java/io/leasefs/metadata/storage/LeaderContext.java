@@ -4,7 +4,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.function.Consumer;
 
-/** What a leader's duties may do during one term. Callbacks run later on the metadata loop, never inline. */
+/** What a leader's components may do during one term. Callbacks run later on the metadata loop, never inline. */
 public interface LeaderContext {
     long getTerm();
 

@@ -50,7 +50,7 @@ final class PipelineAllocator {
 
     private LeaseFsException createShortageError() {
         long usableCount = directory.getServers().stream()
-                .filter(server -> server.isResponsive() && server.isMember() && !server.isDecommissioned())
+                .filter(server -> server.isResponsive() && server.isInService())
                 .limit(Protocols.REPLICA_COUNT)
                 .count();
         if (usableCount < Protocols.REPLICA_COUNT) {

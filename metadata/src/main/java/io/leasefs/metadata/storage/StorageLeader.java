@@ -36,7 +36,7 @@ import io.leasefs.protocol.wire.VerifyReplica;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Routes log and report events to the storage duties of one term and generation. */
+/** Routes log and report events to the storage components of one term and generation. */
 final class StorageLeader implements ReportListener {
     private static final long POSITION_INTERVAL_NANOS = 1_000_000_000;
 
@@ -93,7 +93,7 @@ final class StorageLeader implements ReportListener {
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
-            stopDuties();
+            stopWork();
         }
     }
 
@@ -115,14 +115,14 @@ final class StorageLeader implements ReportListener {
     }
 
     /** Ends all commands and edits of this term. Idempotent. */
-    void stopDuties() {
+    void stopWork() {
         scope.commands().close();
         sweeper.setListener(null);
         repair.close();
         recoveries.close();
     }
 
-    void runPeriodicDuties() {
+    void runPeriodicWork() {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
             restoreMonitor.tryRaiseGeneration();
@@ -226,7 +226,7 @@ final class StorageLeader implements ReportListener {
                                 position.getGeneration(),
                                 scope.state().getAppliedIndex(),
                                 getGeneration()));
-        stopDuties();
+        stopWork();
     }
 
     @Override
@@ -241,7 +241,7 @@ final class StorageLeader implements ReportListener {
                                     acceptedTerm.getGeneration(),
                                     scope.term().getTerm(),
                                     getGeneration()));
-            stopDuties();
+            stopWork();
         }
     }
 

@@ -125,7 +125,7 @@ public final class StorageManager {
 
     public void onLeaderStop() {
         if (leader != null) {
-            leader.stopDuties();
+            leader.stopWork();
             leader = null;
             receiver.setListener(ReportListener.FOLLOWER);
         }
@@ -133,7 +133,7 @@ public final class StorageManager {
 
     /** Runs on the leader about every 100 ms of lease clock time, directly after a successful read barrier. */
     public void onLeaseClockTick() {
-        requireNonNull(leader).runPeriodicDuties();
+        requireNonNull(leader).runPeriodicWork();
     }
 
     /** Returns why this leader must not serve clients, or null. Sessions do not expire meanwhile. */

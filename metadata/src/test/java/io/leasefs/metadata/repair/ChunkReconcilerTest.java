@@ -63,7 +63,13 @@ class ChunkReconcilerTest {
         var deletes = new PendingDeletes(scope);
         var copies = new CopyScheduler(scope);
         var reconciler = new ChunkReconciler(
-                scope, () -> true, queue, deletes, copies, new Rebalancer(scope, copies, deletes), () -> {});
+                scope,
+                () -> true,
+                queue,
+                deletes,
+                new CopyPlanner(scope, () -> true, queue, deletes, copies, () -> {}),
+                new Rebalancer(scope, copies, deletes),
+                new UnknownReplicas(scope, deletes));
 
         var confinedChunkId = new ChunkId(confinedFile.getFileId(), 0);
         reconciler.reconcileChunk(confinedChunkId, true);

@@ -16,7 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The reported replicas of one sealed chunk, classified against the log. */
-final class SealedChunkCensus {
+final class SealedChunkState {
     /** The logged version, or 0 for an empty chunk, which no replica matches. */
     final long version;
 
@@ -42,7 +42,7 @@ final class SealedChunkCensus {
     /** Replicas that a lost part of the log may have issued. Their bytes may differ, and they are never touched. */
     final List<TrackedReplica> unknownReplicas = new ArrayList<>();
 
-    SealedChunkCensus(FileInode file, int chunkIndex, ChunkReplicas replicas) {
+    SealedChunkState(FileInode file, int chunkIndex, ChunkReplicas replicas) {
         startOffset = file.extents().getStartOffset(chunkIndex);
         endOffset = file.extents().getEndOffset(chunkIndex);
         boolean isEmpty = startOffset == endOffset;

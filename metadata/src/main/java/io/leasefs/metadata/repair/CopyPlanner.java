@@ -1,0 +1,148 @@
+package io.leasefs.metadata.repair;
+
+import com.google.common.collect.Iterables;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.repair.CopyRequest.Source;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Decides whether a sealed chunk needs another replica, how urgently, and from which sources. */
+final class CopyPlanner {
+    /** After this time an unsealed replica on a responsive server no longer counts as about to be current. */
+    private static final long SEAL_TIMEOUT_NANOS = 10_000_000_000L;
+
+    private final LeaderScope scope;
+    private final BooleanSupplier isViewComplete;
+    private final RepairQueue queue;
+    private final PendingDeletes deletes;
+    private final CopyScheduler copies;
+    private final Runnable onCopyEnd;
+
+    CopyPlanner(
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            RepairQueue queue,
+            PendingDeletes deletes,
+            CopyScheduler copies,
+            Runnable onCopyEnd) {
+        this.scope = scope;
+        this.isViewComplete = isViewComplete;
+        this.queue = queue;
+        this.deletes = deletes;
+        this.copies = copies;
+        this.onCopyEnd = onCopyEnd;
+    }
+
+    /** Queues the chunk by its number of replicas, and tries to copy it if {@code mayCopy}. Needs a complete view. */
+    void updateQueue(ChunkId chunkId, SealedChunkState chunk, boolean mayCopy) {
+        boolean needsOtherDomain = needsOtherDomain(chunk.currentHolders);
+        if (chunk.currentHolders.size() == chunk.requiredCount
+                && chunk.drainingHolders.isEmpty()
+                && !needsOtherDomain) {
+            queue.removeChunk(chunkId);
+            return;
+        }
+        long nowNanos = scope.getNanos();
+        RepairQueue.Entry entry = queue.findEntry(chunkId);
+        List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
+        int drainingCount = chunk.drainingHolders.size();
+        for (ReportStream holder : chunk.expectedHolders) {
+            if (holder.getServer().isDecommissioned()) {
+                drainingCount++;
+            } else if (entry == null || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS || !holder.isResponsive()) {
+                holders.add(holder);
+            }
+        }
+        boolean needsCopy = (holders.size() < chunk.requiredCount || needsOtherDomain)
+                && (entry == null || nowNanos >= entry.graceEndNanos);
+        int level = needsOtherDomain
+                ? RepairQueue.SINGLE_DOMAIN_LEVEL
+                : Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
+        entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
+        if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
+            startCopy(chunkId, chunk, holders, entry.copyAttempts);
+        }
+    }
+
+    /**
+     * Tries to copy a sealed chunk whose holders are all silent but one.
+     *
+     * @return whether the chunk is in that state, and the view and the other servers allow a copy
+     */
+    boolean copyLastResponsiveReplica(ChunkId chunkId, CopyAttempts attempts) {
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        if (file == null || !isViewComplete.getAsBoolean()) {
+            return false;
+        }
+        var chunk = new SealedChunkState(
+                file, chunkId.chunkIndex(), scope.replicas().getReplicas(chunkId));
+        List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
+        holders.addAll(chunk.expectedHolders);
+        holders.addAll(chunk.drainingHolders);
+        if (!holders.removeIf(holder -> !holder.isResponsive())
+                || holders.size() != 1
+                || !scope.directory()
+                        .getPlacer()
+                        .hasCandidateOtherThan(holders.getFirst().getServer())) {
+            return false;
+        }
+        startCopy(chunkId, chunk, holders, attempts);
+        return true;
+    }
+
+    /**
+     * A chunk that was placed while only one failure domain responded gets a fourth replica in another. One of the first
+     * three is then the surplus.
+     */
+    private boolean needsOtherDomain(List<ReportStream> holders) {
+        return holders.size() >= Protocols.REPLICA_COUNT
+                && holders.stream()
+                        .allMatch(holder -> holder.getServer()
+                                .getFailureDomain()
+                                .equals(holders.getFirst().getServer().getFailureDomain()))
+                && scope.directory().hasSeveralDomains();
+    }
+
+    private void startCopy(ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
+        List<Source> currentSources = Stream.concat(chunk.currentHolders.stream(), chunk.drainingHolders.stream())
+                .filter(ReportStream::isResponsive)
+                .map(holder -> new Source(holder.getServer(), chunk.version))
+                .toList();
+        List<TrackedReplica> readableReplicas = chunk.invalidReplicas.stream()
+                .filter(replica -> replica.hasData() && replica.stream().isResponsive())
+                .toList();
+        List<Source> invalidSources = readableReplicas.stream()
+                .map(replica -> new Source(replica.stream().getServer(), replica.getVersion()))
+                .limit(2 * Protocols.REPLICA_COUNT)
+                .toList();
+        boolean isRebuild = currentSources.isEmpty();
+        if (isRebuild && !chunk.isCoveredBy(readableReplicas)) {
+            return;
+        }
+        List<ServerState> excludedServers = new ArrayList<>();
+        chunk.unknownReplicas.forEach(
+                replica -> excludedServers.add(replica.stream().getServer()));
+        for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
+                excludedServers.add(replica.stream().getServer());
+            }
+        }
+        copies.tryStartCopy(
+                new CopyRequest(
+                        chunk.createCopyCommand(chunkId),
+                        isRebuild ? invalidSources : currentSources,
+                        isRebuild ? List.of() : invalidSources,
+                        holders.stream().map(ReportStream::getServer).toList(),
+                        excludedServers),
+                attempts,
+                _ -> onCopyEnd.run());
+    }
+}

@@ -1,0 +1,102 @@
+package io.leasefs.metadata.repair;
+
+import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.SkipChunks;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ReplicaState;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The replicas that the log never issued. They may hold the only copy of data from a lost part of the log, so they are
+ * counted and fenced, and deleted only on an operator's command.
+ */
+final class UnknownReplicas {
+    private final LeaderScope scope;
+    private final PendingDeletes deletes;
+    private final Object2IntOpenHashMap<ChunkId> countsByChunk = new Object2IntOpenHashMap<>();
+    private final Set<ChunkId> deletableChunkIds = new HashSet<>();
+    private final SetMultimap<ChunkId, ReportStream> fencedReplicas = HashMultimap.create();
+    private long replicaCount;
+
+    UnknownReplicas(LeaderScope scope, PendingDeletes deletes) {
+        this.scope = scope;
+        this.deletes = deletes;
+    }
+
+    long getReplicaCount() {
+        return replicaCount;
+    }
+
+    /** Lets the chunks that have unknown replicas now lose those of earlier generations. */
+    void scheduleDeletion() {
+        deletableChunkIds.addAll(countsByChunk.keySet());
+    }
+
+    /** Records that {@code replicas} are all unknown replicas of the chunk. */
+    void updateChunk(ChunkId chunkId, List<TrackedReplica> replicas) {
+        countReplicas(chunkId, replicas);
+        if (deletableChunkIds.contains(chunkId)) {
+            removeReplicas(chunkId, replicas);
+        }
+    }
+
+    /** Keeps the data and the version, but ends the stream of a writer that sent packets to an unlogged chunk. */
+    void fenceIfWritten(ChunkId chunkId, TrackedReplica replica) {
+        if (replica.hasData()
+                && replica.getState() == ReplicaState.UNSEALED
+                && !fencedReplicas.containsEntry(chunkId, replica.stream())
+                && scope.commands()
+                        .addFence(replica.stream(), chunkId, replica.report().getPipelineId(), replica.getVersion())) {
+            fencedReplicas.put(chunkId, replica.stream());
+        }
+    }
+
+    /** A server has one replica per chunk id, so an append could not use the index of a chunk from a lost log. */
+    void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+        if (file.hasEpochEnded(file.epoch()) && replicas.stream().anyMatch(this::isOfEarlierGeneration)) {
+            scope.proposeEdit(
+                    Edit.newBuilder()
+                            .setSkipChunks(SkipChunks.newBuilder()
+                                    .setFileId(file.id())
+                                    .setChunkCount(chunkId.chunkIndex() + 1)),
+                    _ -> {});
+        }
+    }
+
+    /** An id of the current generation may yet be issued, and a late delete would then hit a valid replica. */
+    private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
+        List<TrackedReplica> obsoleteReplicas =
+                replicas.stream().filter(this::isOfEarlierGeneration).toList();
+        obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
+        if (obsoleteReplicas.isEmpty()) {
+            deletableChunkIds.remove(chunkId);
+        }
+    }
+
+    private void countReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
+        int count = 0;
+        for (TrackedReplica replica : replicas) {
+            count += replica.hasData() || isOfEarlierGeneration(replica) ? 1 : 0;
+        }
+        int previousCount = count == 0 ? countsByChunk.removeInt(chunkId) : countsByChunk.put(chunkId, count);
+        replicaCount += count - previousCount;
+        if (count == 0 && previousCount > 0) {
+            fencedReplicas.removeAll(chunkId);
+        }
+    }
+
+    private boolean isOfEarlierGeneration(TrackedReplica replica) {
+        return getEpochGeneration(replica.getVersion()) < scope.term().getGeneration();
+    }
+}
