@@ -14,6 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -51,6 +54,10 @@ abstract class HistoryCommand extends Subcommand {
                             .map(outcome -> HistoryChecker.countOperations(history, type, outcome))));
         }
         stdout.printTable(rows);
+        Map<String, Long> successCounts = history.stream()
+                .filter(operation -> operation.hasOutcome(Outcome.OK))
+                .collect(Collectors.groupingBy(Operation::client, TreeMap::new, Collectors.counting()));
+        stdout.printLine("Successes by client: %s", successCounts);
         List<Violation> violations = HistoryChecker.findViolations(history, minimumSuccessCount);
         for (Violation violation : violations.subList(0, Math.min(violations.size(), MAX_PRINTED_VIOLATION_COUNT))) {
             stdout.printLine("%s %s: %s", violation.kind(), violation.scope(), violation.message());

@@ -9,6 +9,7 @@ import io.leasefs.verification.blackbox.history.OperationType;
 import io.leasefs.verification.blackbox.history.Request;
 import io.leasefs.verification.blackbox.history.Response;
 import io.leasefs.verification.blackbox.workload.ClientFactory;
+import io.leasefs.verification.blackbox.workload.ExtraLoad;
 import io.leasefs.verification.blackbox.workload.Load;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,10 +39,10 @@ final class LoadOptions {
     }
 
     /** Runs the load until every fault has been undone. */
-    void recordHistory(Path historyFile, ClientFactory clientFactory, List<Fault> faults)
+    void recordHistory(Path historyFile, ClientFactory clientFactory, ExtraLoad extraLoad, List<Fault> faults)
             throws IOException, InterruptedException {
         try (History history = new History(historyFile);
-                Load _ = Load.startLoad(history, clientFactory, clientCount, seed)) {
+                Load _ = Load.startLoad(history, clientFactory, clientCount, seed, extraLoad)) {
             new FaultSchedule(faults, seed, duration).injectFaults(faultConcurrency, step -> {
                 var invocation = history.recordInvocation("faults", Request.forScope(OperationType.FAULT, step));
                 history.recordCompletion(invocation, Response.OK);

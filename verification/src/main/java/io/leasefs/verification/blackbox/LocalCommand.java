@@ -10,6 +10,7 @@ import io.leasefs.verification.blackbox.fault.FaultType;
 import io.leasefs.verification.blackbox.fault.LocalFaults;
 import io.leasefs.verification.blackbox.fault.ProxiedCluster;
 import io.leasefs.verification.blackbox.workload.ClientFactory;
+import io.leasefs.verification.blackbox.workload.ExtraLoad;
 import io.leasefs.verification.blackbox.workload.FinalVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +85,7 @@ final class LocalCommand extends HistoryCommand {
         loadOptions.recordHistory(
                 historyFile,
                 clientFactory,
+                ExtraLoad.NONE,
                 faultTypes.stream().map(faults::createFault).toList());
         recordFinalState(clientFactory, RECOVERY_TIMEOUT);
         checkHistory();

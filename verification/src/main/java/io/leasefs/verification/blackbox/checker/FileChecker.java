@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Checks the operations on one file that is never renamed or deleted.
+ * Checks the operations on one file that is never renamed, and is restored if it is deleted.
  *
  * <p>The visible length is a register that only grows, so it needs no search. It is linearizable exactly if no
  * observation is below a length that was established before the observation began, and every observed length is the
@@ -62,6 +62,8 @@ final class FileChecker {
         for (Operation operation : operations) {
             if (operation.hasOutcome(Outcome.CORRUPT)) {
                 addViolation(Kind.CORRUPT_BYTES, operation.response().error(), operation);
+            } else if (hasWrongAccessDecision(operation)) {
+                addViolation(Kind.WRONG_ACCESS_DECISION, "the response contradicts the token's rights", operation);
             } else if (operation.hasType(OPEN_NEW) && isRejected(operation, "ALREADY_EXISTS")) {
                 addViolation(Kind.NAMESPACE_NOT_LINEARIZABLE, "the only create of the path saw a file", operation);
             } else if (isRejected(operation, "NOT_FOUND")
@@ -70,6 +72,15 @@ final class FileChecker {
                 addViolation(Kind.FILE_LOST, "not found after an acknowledged create", creation.get(), operation);
             }
         }
+    }
+
+    private static boolean hasWrongAccessDecision(Operation operation) {
+        boolean isDenied = isRejected(operation, "UNAUTHENTICATED") || isRejected(operation, "PERMISSION_DENIED");
+        if (operation.hasType(OperationType.FORBIDDEN_CALL)) {
+            return !isDenied && !operation.hasOutcome(Outcome.UNKNOWN);
+        }
+        // The token of a writer may be revoked before its flush.
+        return isDenied && !operation.hasType(FLUSH);
     }
 
     private void requireFinalOperation(OperationType type) {
@@ -256,6 +267,7 @@ final class FileChecker {
         OperationType type = operation.request().type();
         return isOk(operation)
                 && (type == STAT_FILE
+                        || type == OperationType.STAT_LENGTH
                         || type == OperationType.RECOVER_LEASE
                         || type == READ
                         || type == OPEN_APPEND
@@ -275,8 +287,7 @@ final class FileChecker {
     }
 
     private static boolean isRejected(Operation operation, String error) {
-        return operation.hasOutcome(Outcome.REJECTED)
-                && operation.response().error().equals(error);
+        return operation.response().isRejectedWith(error);
     }
 
     private void addViolation(Kind kind, String message, Operation... evidence) {

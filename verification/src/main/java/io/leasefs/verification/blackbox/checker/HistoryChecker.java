@@ -35,7 +35,7 @@ public final class HistoryChecker {
         checkFileIds(history, violations);
         for (OperationType type : OperationType.values()) {
             long successCount = countOperations(history, type, Outcome.OK);
-            if (type != OperationType.FAULT && successCount < minimumSuccessCount) {
+            if (!type.isOptional() && successCount < minimumSuccessCount) {
                 String message = "%s succeeded %d times, expected at least %d"
                         .formatted(type, successCount, minimumSuccessCount);
                 violations.add(new Violation(Kind.TOO_FEW_SUCCESSES, "", message, List.of()));

@@ -31,7 +31,7 @@ final class NamespaceChecker {
 
     NamespaceChecker(List<Operation> history) {
         history.stream()
-                .filter(operation -> !operation.hasOutcome(Outcome.UNKNOWN))
+                .filter(operation -> !operation.hasOutcome(Outcome.UNKNOWN) && !operation.hasOutcome(Outcome.NO_EFFECT))
                 .sorted(Comparator.comparingLong(Operation::invokeNanos))
                 .forEach(operations::add);
         determinateCount = operations.size();

@@ -32,7 +32,7 @@ record NamespaceState(Map<String, Inode> inodes) {
         Request request = operation.request();
         Set<ErrorCode> errors = findErrors(request);
         if (operation.hasOutcome(Outcome.REJECTED)) {
-            return errors.contains(ErrorCode.valueOf(operation.response().error())) ? this : null;
+            return errors.stream().map(ErrorCode::name).anyMatch(operation.response()::isRejectedWith) ? this : null;
         }
         if (!errors.isEmpty()) {
             return null;
@@ -59,6 +59,10 @@ record NamespaceState(Map<String, Inode> inodes) {
             }
             case MKDIR_WITH_PARENTS -> {
                 addErrorIf(isFile(path) || hasFileAncestor(path), ErrorCode.NOT_DIRECTORY, errors);
+                addErrorIf(isFile(path), ErrorCode.ALREADY_EXISTS, errors);
+            }
+            case MKDIR_IF_ABSENT -> {
+                addParentErrors(path, errors);
                 addErrorIf(isFile(path), ErrorCode.ALREADY_EXISTS, errors);
             }
             case CREATE_OVERWRITE -> {
@@ -108,7 +112,7 @@ record NamespaceState(Map<String, Inode> inodes) {
         Map<String, Inode> next = new TreeMap<>(inodes);
         String path = request.path();
         switch (request.type()) {
-            case MKDIR, MKDIR_WITH_PARENTS -> {
+            case MKDIR, MKDIR_IF_ABSENT, MKDIR_WITH_PARENTS -> {
                 for (String ancestor = path; !ancestor.isEmpty(); ancestor = getParent(ancestor)) {
                     next.putIfAbsent(ancestor, NEW_DIRECTORY);
                 }
@@ -141,6 +145,9 @@ record NamespaceState(Map<String, Inode> inodes) {
         }
         Map<String, Inode> next = new TreeMap<>(inodes);
         for (Entry entry : entries) {
+            if (entry.inodeId() == UNBOUND_ID && entry.directory() == isDirectory(entry.path())) {
+                continue;
+            }
             Inode observed = new Inode(entry.directory(), entry.inodeId());
             Inode expected = next.put(entry.path(), observed);
             if (!observed.equals(expected) && !new Inode(entry.directory(), UNBOUND_ID).equals(expected)) {

@@ -4,6 +4,8 @@ package io.leasefs.verification.blackbox.history;
 public enum OperationType {
     MKDIR(Category.NAMESPACE),
     MKDIR_WITH_PARENTS(Category.NAMESPACE),
+    /** Needs the parent, and accepts an existing directory. */
+    MKDIR_IF_ABSENT(Category.NAMESPACE),
     CREATE(Category.NAMESPACE),
     CREATE_OVERWRITE(Category.NAMESPACE),
     RENAME(Category.NAMESPACE),
@@ -19,6 +21,14 @@ public enum OperationType {
     /** Returns once the lease that was held at the time of the call has ended and been recovered. */
     RECOVER_LEASE(Category.FILE),
     STAT_FILE(Category.FILE),
+    /** Returns the visible length, and not whether the file is open. */
+    STAT_LENGTH(Category.FILE),
+    /** Deletes a file that no other client uses. */
+    TRASH(Category.FILE),
+    /** Follows an acknowledged TRASH. After the faults, it also succeeds if the file exists. */
+    RESTORE(Category.FILE),
+    /** A call with a token that does not cover the file, or whose revocation was acknowledged. */
+    FORBIDDEN_CALL(Category.FILE),
     /** Opens a file and reads it from offset 0 to its visible length. */
     READ(Category.FILE),
     /** A follower's next record. The response holds everything that this follower has read so far. */
@@ -49,6 +59,14 @@ public enum OperationType {
 
     public Category getCategory() {
         return category;
+    }
+
+    /** Returns whether only some loads have this type. */
+    public boolean isOptional() {
+        return switch (this) {
+            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, FAULT -> true;
+            default -> false;
+        };
     }
 
     public boolean isNamespaceRead() {

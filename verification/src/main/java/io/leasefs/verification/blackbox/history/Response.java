@@ -1,11 +1,12 @@
 package io.leasefs.verification.blackbox.history;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 
 /**
  * What a client got back. Unused fields are empty, false or 0.
  *
- * @param error the error code's name if {@code REJECTED}, otherwise a description
+ * @param error the names of the possible error codes, separated by {@code |}, if {@code REJECTED}, otherwise a description
  * @param length the file length that the operation observed
  * @param open whether the file was open for writing
  * @param entries the inodes that a namespace operation observed or created
@@ -20,17 +21,24 @@ public record Response(
         OK,
         /** A definite error that describes the state of the file system, such as NOT_FOUND. */
         REJECTED,
-        /** A timeout, or any other error. The operation may take effect at any time after its invocation. */
+        /** A namespace operation failed with an error that rules out an effect, such as TIMEOUT. */
+        NO_EFFECT,
+        /** Any other error. The operation may take effect at any time after its invocation. */
         UNKNOWN,
         /** The client received bytes or a length that no writer produced. */
         CORRUPT
     }
 
-    /** An inode, with its path below the scope. */
+    /** An inode, with its path below the scope. {@code inodeId} is 0 if the interface does not show it. */
     public record Entry(String path, boolean directory, long inodeId) {}
 
     /** A maximal range {@code [start, end)} of bytes from one writer. */
     public record Segment(long writerId, long start, long end) {}
+
+    public boolean isRejectedWith(String errorCode) {
+        return outcome == Outcome.REJECTED
+                && Splitter.on('|').splitToList(error).contains(errorCode);
+    }
 
     public static Response ofLength(long length, boolean open) {
         return new Response(Outcome.OK, "", length, open, List.of(), List.of());

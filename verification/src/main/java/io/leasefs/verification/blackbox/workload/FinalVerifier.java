@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
 
-/** Records the state of every scope once the faults have ended. It only reads them, so files must close by themselves. */
+/** Records the state of every scope once the faults have ended. It closes no file, so files must close by themselves. */
 public final class FinalVerifier {
     private final AsyncClient client;
     private final OperationRecorder recorder;
@@ -41,6 +41,8 @@ public final class FinalVerifier {
             List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout) {
         try (ClientProcess process = clientFactory.startClient(0)) {
             FinalVerifier verifier = new FinalVerifier(process.getClient(), history, timeout);
+            listScopes(operations, operation -> operation.hasType(OperationType.TRASH))
+                    .forEach(verifier::restoreIfDeleted);
             listScopes(
                             operations,
                             operation -> operation.hasType(OperationType.OPEN_NEW) && operation.hasOutcome(Outcome.OK))
@@ -66,6 +68,20 @@ public final class FinalVerifier {
                 .map(operation -> operation.request().scope())
                 .distinct()
                 .toList();
+    }
+
+    private void restoreIfDeleted(String path) {
+        recordWithRetries(OperationType.RESTORE, path, () -> {
+            try {
+                return TrashWorker.restoreFile(client, path);
+            } catch (IOException e) {
+                if (!(Throwables.getRootCause(e) instanceof NotFoundException)) {
+                    throw e;
+                }
+                waitForResult(client.getStatus(path));
+                return Response.OK;
+            }
+        });
     }
 
     private void verifyFile(String path) {

@@ -3,6 +3,9 @@ package io.leasefs.verification.blackbox.workload;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.verification.blackbox.history.History;
+import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.Request;
+import io.leasefs.verification.blackbox.history.Response;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class Load implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
     private static final int MAX_STEP_DELAY_MILLIS = 30;
-    private static final int MAX_CRASH_DELAY_MILLIS = 2000;
+    private static final int MAX_EXTRA_DELAY_MILLIS = 150;
+    private static final int MAX_RARE_STEP_DELAY_MILLIS = 2000;
 
     @FunctionalInterface
     private interface Step {
@@ -36,12 +40,16 @@ public final class Load implements AutoCloseable {
         targets = new SharedTargets("/fault-test-" + UUID.randomUUID(), 2 * clientCount);
     }
 
-    public static Load startLoad(History history, ClientFactory clientFactory, int clientCount, long seed) {
+    public static Load startLoad(
+            History history, ClientFactory clientFactory, int clientCount, long seed, ExtraLoad extraLoad) {
         Load load = new Load(clientCount, seed);
         for (int index = 0; index < clientCount; index++) {
             load.startClient(clientFactory.startClient(index), new OperationRecorder(history, "client-" + index));
         }
         load.startCrashingClients(history, clientFactory, clientCount);
+        if (!extraLoad.equals(ExtraLoad.NONE)) {
+            load.startExtraLoad(history, clientFactory.startClient(0), extraLoad);
+        }
         return load;
     }
 
@@ -50,7 +58,9 @@ public final class Load implements AutoCloseable {
         AsyncClient client = process.getClient();
         startWorker(
                 new NamespaceWorker(client, recorder, targets, createRandom())::runOperation, MAX_STEP_DELAY_MILLIS);
-        startWorker(new WriterWorker(client, recorder, targets, createRandom())::runLease, MAX_STEP_DELAY_MILLIS);
+        startWorker(
+                new WriterWorker(new JavaWriterClient(client), recorder, targets, createRandom())::runLease,
+                MAX_STEP_DELAY_MILLIS);
         Random readerRandom = createRandom();
         ReaderWorker reader = new ReaderWorker(client, recorder, readerRandom);
         startWorker(() -> targets.pickFile(readerRandom).ifPresent(reader::inspectFile), MAX_STEP_DELAY_MILLIS);
@@ -59,15 +69,67 @@ public final class Load implements AutoCloseable {
         startWorker(() -> targets.pickFile(followerRandom).ifPresent(follower::followFile), MAX_STEP_DELAY_MILLIS);
     }
 
+    private void startExtraLoad(History history, ClientProcess process, ExtraLoad extraLoad) {
+        processes.add(process);
+        AsyncClient client = process.getClient();
+        List<RequestSender> deleters = new ArrayList<>();
+        deleters.add(request -> ClientProcess.waitForResult(
+                client.deletePath(request.scope(), false).thenApply(_ -> Response.OK)));
+        extraLoad.hadoop().ifPresent(hadoop -> {
+            OperationRecorder recorder = new OperationRecorder(history, "hadoop");
+            NamespaceWorker worker = new NamespaceWorker(client, recorder, targets, createRandom());
+            startWorker(
+                    () -> worker.runOperation(HadoopClient.NAMESPACE_TYPES, hadoop::sendRequest),
+                    MAX_STEP_DELAY_MILLIS);
+            startWorker(new WriterWorker(hadoop, recorder, targets, createRandom())::runLease, MAX_STEP_DELAY_MILLIS);
+            startReader(recorder, HadoopClient.READ_TYPES, hadoop::sendRequest);
+            deleters.add(hadoop::sendRequest);
+        });
+        extraLoad.gateway().ifPresent(gateway -> {
+            OperationRecorder recorder = new OperationRecorder(history, "http");
+            NamespaceWorker worker = new NamespaceWorker(client, recorder, targets, createRandom());
+            startWorker(
+                    () -> worker.runOperation(GatewayClient.NAMESPACE_TYPES, gateway::sendRequest),
+                    MAX_EXTRA_DELAY_MILLIS);
+            startWorker(
+                    new UploadWorker(gateway, recorder, targets, createRandom())::runUpload, MAX_EXTRA_DELAY_MILLIS);
+            startReader(recorder, GatewayClient.READ_TYPES, gateway::sendRequest);
+            startReader(recorder, List.of(OperationType.FOLLOW_TO_END), gateway::sendRequest);
+            deleters.add(gateway::sendRequest);
+        });
+        if (extraLoad.hasTokensAndTrash()) {
+            startWorker(
+                    new TrashWorker(client, deleters, new OperationRecorder(history, "trash"), targets, createRandom())
+                            ::runDeletion,
+                    MAX_RARE_STEP_DELAY_MILLIS);
+            startWorker(
+                    new TokenWorker(
+                            client,
+                            extraLoad.gateway(),
+                            new OperationRecorder(history, "tokens"),
+                            targets,
+                            createRandom())::runRevocation,
+                    MAX_RARE_STEP_DELAY_MILLIS);
+        }
+    }
+
+    private void startReader(OperationRecorder recorder, List<OperationType> types, RequestSender sender) {
+        Random random = createRandom();
+        Step step = () -> targets.pickFile(random)
+                .ifPresent(path -> recorder.recordRequest(
+                        Request.forScope(types.get(random.nextInt(types.size())), path), sender));
+        startWorker(step, MAX_EXTRA_DELAY_MILLIS);
+    }
+
     private void startCrashingClients(History history, ClientFactory clientFactory, int clientCount) {
         Random random = createRandom();
         OperationRecorder recorder = new OperationRecorder(history, "crashing-client");
         Step step = () -> {
             try (ClientProcess process = clientFactory.startClient(random.nextInt(clientCount))) {
-                new WriterWorker(process.getClient(), recorder, targets, random).runUntilCrash();
+                new WriterWorker(new JavaWriterClient(process.getClient()), recorder, targets, random).runUntilCrash();
             }
         };
-        startWorker(step, MAX_CRASH_DELAY_MILLIS);
+        startWorker(step, MAX_RARE_STEP_DELAY_MILLIS);
     }
 
     private void startWorker(Step step, int maxDelayMillis) {

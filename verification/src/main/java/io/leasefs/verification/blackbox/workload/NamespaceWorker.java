@@ -21,8 +21,9 @@ import java.util.stream.Stream;
 /** Sends random namespace operations on a few paths of the current tree. */
 final class NamespaceWorker {
     private static final List<String> PATHS = List.of("/a", "/b", "/c", "/a", "/b", "/a/a", "/a/b", "/b/a");
-    private static final List<OperationType> TYPES = Stream.of(OperationType.values())
+    static final List<OperationType> TYPES = Stream.of(OperationType.values())
             .filter(type -> type.getCategory() == Category.NAMESPACE && type != OperationType.FINAL_TREE)
+            .filter(type -> !type.isOptional())
             .toList();
 
     private final AsyncClient client;
@@ -39,16 +40,21 @@ final class NamespaceWorker {
     }
 
     void runOperation() throws IOException {
+        runOperation(TYPES, this::sendRequest);
+    }
+
+    /** Sends an operation with one of {@code types} through {@code sender}. */
+    void runOperation(List<OperationType> types, RequestSender sender) throws IOException {
         String tree = targets.getCurrentTree();
         if (!tree.equals(createdTree)) {
             waitForResult(client.createDirectory(tree, true));
             createdTree = tree;
         }
-        OperationType type = TYPES.get(random.nextInt(TYPES.size()));
+        OperationType type = types.get(random.nextInt(types.size()));
         String path = type == OperationType.LIST && random.nextBoolean() ? "" : pickPath();
         boolean isRename = type == OperationType.RENAME || type == OperationType.RENAME_OVERWRITE;
         Request request = Request.forPath(type, tree, path, isRename ? pickPath() : "");
-        Response response = recorder.recordCall(request, () -> sendRequest(request));
+        Response response = recorder.recordRequest(request, sender);
         targets.countTreeOperation(response.outcome() == Outcome.UNKNOWN);
     }
 

@@ -36,7 +36,11 @@ final class ReaderWorker {
             recorder.recordCall(Request.forScope(OperationType.READ, path), () -> readFile(path));
             return;
         }
-        recorder.recordCall(Request.forScope(OperationType.STAT_FILE, path), () -> {
+        recordStatus(path);
+    }
+
+    Response recordStatus(String path) {
+        return recorder.recordCall(Request.forScope(OperationType.STAT_FILE, path), () -> {
             FileStatus status = waitForResult(client.getStatus(path));
             return Response.ofLength(status.length(), status.isOpen());
         });

@@ -2,7 +2,6 @@ package io.leasefs.verification.blackbox.workload;
 
 import static io.leasefs.verification.blackbox.workload.ClientProcess.waitForResult;
 
-import io.leasefs.client.AsyncClient;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
 import io.leasefs.verification.blackbox.history.Request;
@@ -23,13 +22,13 @@ final class WriterWorker {
     private static final int MAX_DELAY_MILLIS = 20;
     private static final int MAX_ABANDONED_WRITER_COUNT = 2;
 
-    private final AsyncClient client;
+    private final WriterClient client;
     private final OperationRecorder recorder;
     private final SharedTargets targets;
     private final Random random;
     private final Queue<RecordWriter> abandonedWriters = new ArrayDeque<>();
 
-    WriterWorker(AsyncClient client, OperationRecorder recorder, SharedTargets targets, Random random) {
+    WriterWorker(WriterClient client, OperationRecorder recorder, SharedTargets targets, Random random) {
         this.client = client;
         this.recorder = recorder;
         this.targets = targets;
@@ -76,7 +75,7 @@ final class WriterWorker {
         if (random.nextDouble() < TAKEOVER_PROBABILITY) {
             recorder.recordCall(
                     Request.forScope(OperationType.RECOVER_LEASE, path.get()),
-                    () -> Response.ofLength(waitForResult(client.recoverLease(path.get())), false));
+                    () -> Response.ofLength(client.recoverLease(path.get()), false));
         }
         return RecordWriter.appendFile(client, recorder, path.get(), targets.allocateWriterId());
     }

@@ -168,6 +168,32 @@ class FileCheckerTest {
         assertThat(findViolationKinds()).containsExactly(Kind.NOT_RECOVERED);
     }
 
+    @Test
+    void rejectsStaleLengthWithoutOpenState() {
+        putRead(110, OperationType.STAT_LENGTH, Response.ofLength(100, false));
+        assertThat(findViolationKinds()).containsExactly(Kind.LENGTH_NOT_LINEARIZABLE);
+    }
+
+    @Test
+    void rejectsLostTrashEntry() {
+        putRead(110, OperationType.TRASH, Response.OK);
+        putRead(120, OperationType.RESTORE, Response.ofError(Outcome.REJECTED, "NOT_FOUND"));
+        assertThat(findViolationKinds()).containsExactly(Kind.FILE_LOST);
+    }
+
+    @Test
+    void rejectsForbiddenCallThatIsNotDenied() {
+        putRead(110, OperationType.FORBIDDEN_CALL, Response.ofError(Outcome.REJECTED, "UNAUTHENTICATED"));
+        putRead(120, OperationType.FORBIDDEN_CALL, Response.OK);
+        assertThat(findViolationKinds()).containsExactly(Kind.WRONG_ACCESS_DECISION);
+    }
+
+    @Test
+    void rejectsDenialOfValidToken() {
+        putRead(110, READ, Response.ofError(Outcome.REJECTED, "UNAUTHENTICATED"));
+        assertThat(findViolationKinds()).containsExactly(Kind.WRONG_ACCESS_DECISION);
+    }
+
     private List<Kind> findViolationKinds() {
         return HistoryChecker.findViolations(List.copyOf(operationsByTime.values()), 0).stream()
                 .map(Violation::kind)

@@ -147,6 +147,23 @@ class NamespaceCheckerTest {
                 .containsOnly(Kind.TOO_FEW_SUCCESSES, Kind.NOT_RECOVERED);
     }
 
+    @Test
+    void rejectsEffectOfEditThatReportedNone() {
+        addOperation(0, 1, CREATE, "/a", Response.ofError(Outcome.NO_EFFECT, "TIMEOUT"));
+        assertLinearizable(true);
+        addOperation(2, 3, FINAL_TREE, "", createFileResponse("/a", 7));
+        assertLinearizable(false);
+    }
+
+    @Test
+    void keepsFileIdAcrossResponseWithoutOne() {
+        addOperation(0, 1, CREATE, "/a", createFileResponse("/a", 7));
+        addOperation(2, 3, FINAL_TREE, "", createFileResponse("/a", 0));
+        assertLinearizable(true);
+        addOperation(4, 5, FINAL_TREE, "", createFileResponse("/a", 8));
+        assertLinearizable(false);
+    }
+
     private void assertLinearizable(boolean expected) {
         assertThat(new NamespaceChecker(history)
                         .findViolation("/tree")
