@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.AdminRequest;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -26,9 +27,9 @@ final class RebalanceCommand extends ConnectedCommand {
         if (bytesPerSecond == 0) {
             throw createUsageError("--rate must be above 0");
         }
-        connection.sendCommand(
-                connection.waitForLeaderAddress(),
-                AdminRequest.newBuilder().setRebalanceBytesPerSecond(shouldStop ? 0 : bytesPerSecond));
+        connection.retryCommand(
+                AdminRequest.newBuilder().setRebalanceBytesPerSecond(shouldStop ? 0 : bytesPerSecond),
+                new Deadline(MetadataProbe.ELECTION_TIMEOUT));
         while (shouldWait && connection.waitForLeader().getStorage().getIsRebalancing()) {
             Thread.sleep(POLL_INTERVAL);
         }

@@ -48,6 +48,17 @@ final class TokenCommand {
         List<FilePath> prefixes;
 
         @Override
+        protected void validateOptions() {
+            for (FilePath prefix : prefixes) {
+                if (prefix.toString().endsWith("*")) {
+                    throw createUsageError(
+                            "--prefix %s ends in a wildcard. Name the directory, which covers everything below it"
+                                    .formatted(prefix));
+                }
+            }
+        }
+
+        @Override
         protected void runWithClient(LeaseFsClient client) throws IOException {
             Token token = client.createToken(
                     name, permissions, prefixes.stream().map(FilePath::toString).toList());

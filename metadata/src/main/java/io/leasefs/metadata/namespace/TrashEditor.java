@@ -66,7 +66,7 @@ public final class TrashEditor {
         if (entry == null) {
             throw LeaseFsException.create(
                     ErrorCode.NOT_FOUND,
-                    "the trash has no entry%s for %s",
+                    "the trash has no entry%s for %s. What was deleted with a directory is restored with that directory",
                     request.getEntryId() == 0 ? "" : " with id " + request.getEntryId(),
                     path);
         }

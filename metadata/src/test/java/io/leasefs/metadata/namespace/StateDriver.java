@@ -45,14 +45,20 @@ public final class StateDriver {
     }
 
     public MetadataResponse applyEdit(Edit.Builder edit) throws IOException {
+        return applyEntry(createEntry(edit).build()).getFirst();
+    }
+
+    LogEntry.Builder createEntry(Edit.Builder edit) {
         long index = state.getAppliedIndex() + 1;
-        LogEntry entry = LogEntry.newBuilder()
+        return LogEntry.newBuilder()
                 .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
                 .setTimeMillis(index)
                 .setExpiryClockMillis(100 * index)
-                .addEdits(edit)
-                .build();
-        return state.applyEntry(index, entry).getFirst();
+                .addEdits(edit);
+    }
+
+    List<MetadataResponse> applyEntry(LogEntry entry) throws IOException {
+        return state.applyEntry(state.getAppliedIndex() + 1, entry);
     }
 
     /** Gives {@code request} the next request id, and acknowledges all earlier ones. */

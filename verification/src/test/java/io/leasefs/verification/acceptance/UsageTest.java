@@ -44,6 +44,7 @@ class UsageTest {
         "record /a --flush-bytes=1 --flush-interval=1s, mutually exclusive",
         "record /a --flush-bytes=0, --flush-bytes must be positive",
         "record /a --flush-interval=5, --flush-interval",
+        "admin token create door --allow=read --prefix=/cameras/*, ends in a wildcard",
         "chunk-server, --config"
     })
     void rejectsWrongUsage(String commandLine, String expectedMessage) throws Exception {

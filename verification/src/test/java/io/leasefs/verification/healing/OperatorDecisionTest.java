@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -122,7 +122,7 @@ final class OperatorDecisionTest {
         putFile("/kept");
         metadataServer.stop();
         Path backup = fixture.nodes.getDirectory().resolve("backup");
-        copyDirectory(metadataServer.getDataDirectory(), backup);
+        PathUtils.copyDirectory(metadataServer.getDataDirectory(), backup);
         fixture.nodes.startNode(metadataServer);
         putFile("/lost");
         metadataServer.stop();
@@ -154,13 +154,5 @@ final class OperatorDecisionTest {
         return fixture.nodes.getChunkServers().stream()
                 .filter(server -> !servers.contains(server))
                 .toList();
-    }
-
-    private static void copyDirectory(Path source, Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
     }
 }
