@@ -1,6 +1,13 @@
 package io.leasefs.hadoop;
 
+import java.io.IOException;
+import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileContextMainOperationsBaseTest;
+import org.apache.hadoop.fs.FileContextTestHelper;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileSystemContractBaseTest;
 import org.apache.hadoop.fs.contract.AbstractContractAppendTest;
 import org.apache.hadoop.fs.contract.AbstractContractBulkDeleteTest;
 import org.apache.hadoop.fs.contract.AbstractContractContentSummaryTest;
@@ -15,9 +22,15 @@ import org.apache.hadoop.fs.contract.AbstractContractRenameTest;
 import org.apache.hadoop.fs.contract.AbstractContractRootDirectoryTest;
 import org.apache.hadoop.fs.contract.AbstractContractSeekTest;
 import org.apache.hadoop.fs.contract.AbstractContractUnbufferTest;
+import org.apache.hadoop.fs.contract.AbstractContractVectoredReadTest;
 import org.apache.hadoop.fs.contract.AbstractFSContract;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hadoop's own contract suites. */
 final class ContractTest {
@@ -135,6 +148,53 @@ final class ContractTest {
         @Override
         protected AbstractFSContract createContract(Configuration configuration) {
             return new LeaseFsContract(configuration);
+        }
+    }
+
+    @Nested
+    @ParameterizedClass
+    @ValueSource(strings = {"direct", "array"})
+    final class VectoredReadSuite extends AbstractContractVectoredReadTest {
+        VectoredReadSuite(String bufferType) {
+            super(bufferType);
+        }
+
+        @Override
+        protected AbstractFSContract createContract(Configuration configuration) {
+            return new LeaseFsContract(configuration);
+        }
+    }
+
+    @Nested
+    final class FileSystemSuite extends FileSystemContractBaseTest {
+        @Test
+        @Disabled("LeaseFS stores no modes")
+        @Override
+        public void testMkdirsWithUmask() {}
+
+        @BeforeEach
+        void openFileSystem() throws IOException {
+            fs = FileSystem.get(SharedCluster.FILE_SYSTEM_URI, SharedCluster.createConfiguration());
+        }
+    }
+
+    @Nested
+    final class FileContextSuite extends FileContextMainOperationsBaseTest {
+        @BeforeAll
+        static void openFileContext() throws IOException {
+            Configuration configuration = SharedCluster.createConfiguration();
+            configuration.set("fs.AbstractFileSystem.leasefs.impl", "io.leasefs.hadoop.LeaseFsAbstractFileSystem");
+            fc = FileContext.getFileContext(URI.create("leasefs://file-context"), configuration);
+        }
+
+        @Override
+        protected FileContextTestHelper createFileContextHelper() {
+            return new FileContextTestHelper("/file-context");
+        }
+
+        @Override
+        protected boolean listCorruptedBlocksSupported() {
+            return false;
         }
     }
 }
