@@ -70,6 +70,16 @@ final class UploadHandler {
         if (exchange.getMethod().equals("POST") && !exchange.getHeader("Origin").isEmpty()) {
             throw new HttpStatusException(HttpStatus.FORBIDDEN_403, "a POST must not have an Origin header; use PUT");
         }
+        // Jetty takes a body without framing as empty, and leaves other transfer codings undecoded.
+        String coding = exchange.getHeader("Transfer-Encoding");
+        if (coding.isEmpty() && exchange.getHeader("Content-Length").isEmpty()) {
+            throw new HttpStatusException(
+                    HttpStatus.LENGTH_REQUIRED_411, "an upload must be chunked or have a Content-Length header");
+        }
+        if (!coding.isEmpty() && !Ascii.equalsIgnoreCase(coding, "chunked")) {
+            throw new HttpStatusException(
+                    HttpStatus.NOT_IMPLEMENTED_501, "the only supported Transfer-Encoding is chunked");
+        }
     }
 
     private void copyBody(HttpExchange exchange, RecordingWriter writer) throws IOException {
