@@ -1,17 +1,11 @@
 package io.leasefs.chunkserver.disk;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 
 /** Copies writes into block-aligned memory, which a file that was opened for direct I/O requires. */
 final class UncachedFile implements DiskFile {
-    private static final int STAGING_BYTES = 4 << 20;
-
     private final DiskFile directFile;
-    private final Arena arena = Arena.ofShared();
-    private final ByteBuffer staging =
-            arena.allocate(STAGING_BYTES, Disk.BLOCK_BYTES).asByteBuffer();
 
     UncachedFile(DiskFile directFile) {
         this.directFile = directFile;
@@ -29,8 +23,16 @@ final class UncachedFile implements DiskFile {
 
     @Override
     public void writeBytes(long position, ByteBuffer... sources) throws IOException {
+        ByteBuffer staging = StagingBuffers.acquireBuffer();
+        try {
+            copyAndWrite(position, sources, staging);
+        } finally {
+            StagingBuffers.releaseBuffer(staging);
+        }
+    }
+
+    private void copyAndWrite(long position, ByteBuffer[] sources, ByteBuffer staging) throws IOException {
         long nextPosition = position;
-        staging.clear();
         for (ByteBuffer source : sources) {
             while (source.hasRemaining()) {
                 int length = Math.min(source.remaining(), staging.remaining());
@@ -38,7 +40,7 @@ final class UncachedFile implements DiskFile {
                 source.position(source.position() + length);
                 if (!staging.hasRemaining()) {
                     directFile.writeBytes(nextPosition, staging.flip());
-                    nextPosition += STAGING_BYTES;
+                    nextPosition += staging.capacity();
                     staging.clear();
                 }
             }
@@ -58,8 +60,6 @@ final class UncachedFile implements DiskFile {
 
     @Override
     public void close() throws IOException {
-        try (arena) {
-            directFile.close();
-        }
+        directFile.close();
     }
 }
