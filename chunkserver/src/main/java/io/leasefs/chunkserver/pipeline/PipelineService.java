@@ -19,6 +19,12 @@ import java.util.Set;
 
 /** The accepting side of {@code Protocols.PIPELINE}, and the state that its connections share on the server's loop. */
 public final class PipelineService {
+    /** Up to this many active streams, each message is handled at once. Above it, wake-ups dominate the CPU time. */
+    private static final int MAX_UNCOALESCED_STREAM_COUNT = 128;
+
+    private static final long WAKE_UP_INTERVAL_NANOS_PER_STREAM = 3_000;
+    private static final long MAX_WAKE_UP_INTERVAL_NANOS = 2_000_000;
+
     final EventLoop loop;
     final ServerEndpoint localEndpoint;
     final ReplicaTable table;
@@ -37,6 +43,9 @@ public final class PipelineService {
 
     /** Rises with each {@link #drainActiveLeases}, so that a stream records its lease once per period. */
     long activityPeriod;
+
+    /** The streams that received packets in this activity period and in an earlier one. */
+    int continuedStreamCount;
 
     private long lastCommitNanos;
     private long lastCommitPeriod;
@@ -88,13 +97,22 @@ public final class PipelineService {
     public List<LeaseId> drainActiveLeases() {
         List<LeaseId> leases = activeLeases;
         activeLeases = new ArrayList<>();
-        activityPeriod++;
+        startActivityPeriod();
         return leases;
     }
 
     /** Returns {@code ServerUsage.commit_nanos}. */
     public long getRecentCommitNanos() {
         return activityPeriod - lastCommitPeriod <= 2 ? lastCommitNanos : 0;
+    }
+
+    private void startActivityPeriod() {
+        activityPeriod++;
+        loop.setWakeUpInterval(Math.clamp(
+                (continuedStreamCount - MAX_UNCOALESCED_STREAM_COUNT) * WAKE_UP_INTERVAL_NANOS_PER_STREAM,
+                0,
+                MAX_WAKE_UP_INTERVAL_NANOS));
+        continuedStreamCount = 0;
     }
 
     void recordFlush(long fileId, long flushPoint, long commitNanos) {

@@ -120,8 +120,15 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
         target.recordPacket();
         target.getStored().appendPackets(packets.retainedDuplicate(), this);
-        if (isHead() && activityPeriod != service.activityPeriod) {
-            activityPeriod = service.activityPeriod;
+        if (activityPeriod != service.activityPeriod) {
+            recordActivity();
+        }
+    }
+
+    private void recordActivity() {
+        service.continuedStreamCount += activityPeriod < 0 ? 0 : 1;
+        activityPeriod = service.activityPeriod;
+        if (isHead()) {
             service.activeLeases.add(LeaseId.newBuilder()
                     .setFileId(create.getFileId())
                     .setEpoch(create.getVersion())

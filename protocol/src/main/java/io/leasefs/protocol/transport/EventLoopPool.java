@@ -2,7 +2,6 @@ package io.leasefs.protocol.transport;
 
 import com.google.common.base.Preconditions;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.List;
@@ -30,10 +29,8 @@ public final class EventLoopPool implements AutoCloseable {
     public EventLoopPool(String name, int threadCount, UncaughtExceptionHandler exceptionHandler) {
         Preconditions.checkArgument(threadCount > 0, "threadCount %s is not positive", threadCount);
         var threadFactory = new DefaultThreadFactory(name, true);
-        // A Netty group would report its termination on a non-daemon thread, which delays JVM exit by a second.
-        loops = Stream.generate(() -> new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoFactory()))
+        loops = Stream.generate(() -> new NettyEventLoop(threadFactory, exceptionHandler))
                 .limit(threadCount)
-                .map(loop -> new NettyEventLoop(loop, exceptionHandler))
                 .toList();
     }
 

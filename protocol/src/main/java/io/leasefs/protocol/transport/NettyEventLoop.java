@@ -2,11 +2,13 @@ package io.leasefs.protocol.transport;
 
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class NettyEventLoop implements EventLoop {
     static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+    private final WakeUpCoalescer coalescer = new WakeUpCoalescer();
     private final IoEventLoop ioLoop;
     private final UncaughtExceptionHandler exceptionHandler;
     private @Nullable RandomGenerator random;
 
-    NettyEventLoop(IoEventLoop ioLoop, UncaughtExceptionHandler exceptionHandler) {
-        this.ioLoop = ioLoop;
+    NettyEventLoop(ThreadFactory threadFactory, UncaughtExceptionHandler exceptionHandler) {
+        // A Netty group would report its termination on a non-daemon thread, which delays JVM exit by a second.
+        this.ioLoop = new SingleThreadIoEventLoop(null, threadFactory, coalescer.createIoFactory());
         this.exceptionHandler = exceptionHandler;
     }
 
@@ -59,6 +63,11 @@ final class NettyEventLoop implements EventLoop {
     public Timer schedule(long delayNanos, Runnable task) {
         Future<?> future = ioLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
+    }
+
+    @Override
+    public void setWakeUpInterval(long intervalNanos) {
+        coalescer.setIntervalNanos(intervalNanos);
     }
 
     IoEventLoop getIoLoop() {
