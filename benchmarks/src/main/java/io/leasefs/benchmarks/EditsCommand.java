@@ -68,7 +68,8 @@ final class EditsCommand extends BenchmarkCommand {
 
     @Override
     Duration checkWorkload() {
-        checkArgument(hadoopUri == null, "bench edits does not support --hadoop-uri");
+        checkArgument(
+                hadoopUri == null && gatewayUrl == null, "bench edits supports neither --hadoop-uri nor --gateway");
         checkArgument(editsPerSecond > 0, "--rate must be positive, got %s", editsPerSecond);
         checkArgument(clientCount > 0, "--clients must be positive, got %s", clientCount);
         checkArgument(fileCount >= 0, "--files must not be negative, got %s", fileCount);

@@ -109,7 +109,8 @@ final class LeasesCommand extends BenchmarkCommand {
     Duration checkWorkload() {
         createWorkload("");
         checkArgument(sessionsPerConnection > 0, "--sessions-per-connection must be positive");
-        checkArgument(hadoopUri == null, "bench leases does not support --hadoop-uri");
+        checkArgument(
+                hadoopUri == null && gatewayUrl == null, "bench leases supports neither --hadoop-uri nor --gateway");
         checkArgument(editsPerSecond > 0, "--edit-rate must be positive, got %s", editsPerSecond);
         checkArgument(
                 findConfigFile().isEmpty() || !(divergesReplicas || killsLeader),

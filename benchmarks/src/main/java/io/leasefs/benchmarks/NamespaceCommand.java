@@ -31,6 +31,7 @@ final class NamespaceCommand extends ScenarioCommand {
         checkArgument(
                 builtInFaults.isEmpty() && faultCommands.isEmpty(),
                 "bench namespace injects no faults; use bench edits");
+        checkArgument(gatewayUrl == null, "bench namespace does not support --gateway");
         return new NamespaceScenario(clientCount, concurrency, maxFileCount);
     }
 }

@@ -115,7 +115,10 @@ class BenchmarkCommandTest {
                 "streams --streams 0",
                 "streams --modes cold",
                 "streams --read-size 1GiB",
-                "files --threads 0"
+                "files --threads 0",
+                "edits --config a --gateway http://127.0.0.1:0",
+                "leases --config a --gateway http://127.0.0.1:0",
+                "namespace --config a --gateway http://127.0.0.1:0"
             })
     void rejectsWrongUsageBeforeStartingAnything(String options) throws Exception {
         startCommand("bench " + options);
