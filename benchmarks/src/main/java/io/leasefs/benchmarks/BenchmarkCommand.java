@@ -116,8 +116,9 @@ abstract class BenchmarkCommand extends ReportCommand {
         if (clusterDirectory == null && (hadoopUri != null || findConfigFile().isPresent())) {
             return measureCluster(null);
         }
-        try (LocalCluster cluster =
-                clusterDirectory == null ? startTemporaryCluster() : LocalCluster.open(clusterDirectory)) {
+        try (LocalCluster cluster = clusterDirectory == null
+                ? startTemporaryCluster(temporaryDirectory, createClusterSettings())
+                : LocalCluster.open(clusterDirectory)) {
             return measureCluster(cluster);
         }
     }
@@ -152,12 +153,11 @@ abstract class BenchmarkCommand extends ReportCommand {
                 .withStoreType(storeType);
     }
 
-    private LocalCluster startTemporaryCluster() throws IOException {
-        ClusterSettings settings = createClusterSettings();
+    static LocalCluster startTemporaryCluster(Path parentDirectory, ClusterSettings settings) throws IOException {
         System.err.printf(
                 "Starting a temporary cluster of %d metadata servers and %d chunk servers%n",
                 settings.metadataServerCount(), settings.chunkServerCount());
-        return LocalCluster.startTemporary(temporaryDirectory, settings);
+        return LocalCluster.startTemporary(parentDirectory, settings);
     }
 
     private Report measureCluster(@Nullable LocalCluster cluster) throws IOException, InterruptedException {

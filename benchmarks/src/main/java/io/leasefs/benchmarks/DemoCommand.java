@@ -26,11 +26,9 @@ final class DemoCommand extends Subcommand {
 
     @Override
     protected void runCommand() throws IOException, InterruptedException {
-        System.err.printf(
-                "Starting a temporary cluster of %d metadata servers and %d chunk servers%n",
-                SETTINGS.metadataServerCount(), SETTINGS.chunkServerCount());
         FeedReport report;
-        try (LocalCluster cluster = LocalCluster.startTemporary(SETTINGS)) {
+        try (LocalCluster cluster =
+                BenchmarkCommand.startTemporaryCluster(LocalCluster.TEMPORARY_DIRECTORY, SETTINGS)) {
             report = recordFeeds(cluster);
         }
         stdout.printLine(

@@ -33,8 +33,7 @@ final class EmulateCommand {
         ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
 
         MetadataNodeConfig loadMetadataServerConfig() throws IOException {
-            return NodeConfigFiles.loadMetadataServerConfig(
-                    findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config")));
+            return NodeConfigFiles.loadMetadataServerConfig(getConfigFile());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.leasefs.benchmarks;
 
 import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ abstract class ReportCommand extends Subcommand {
             names = "--temporary-dir",
             paramLabel = "DIR",
             description = "The parent directory of a temporary cluster. Default: ${DEFAULT-VALUE}.")
-    Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    Path temporaryDirectory = LocalCluster.TEMPORARY_DIRECTORY;
 
     @Option(names = "--tls", description = "For a temporary cluster: encrypt all traffic.")
     boolean hasTls;

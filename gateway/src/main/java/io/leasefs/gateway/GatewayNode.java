@@ -30,9 +30,8 @@ public final class GatewayNode implements AutoCloseable {
 
     public static GatewayNode start(GatewayConfig config) throws IOException {
         LeaseFsClient client = LeaseFsClient.connect(config.client());
-        // Initializes gRPC before the first request: ffmpeg may send a short clip and exit without waiting for its
-        // file.
-        // The outcome is ignored, because a gateway may start before the cluster.
+        // Initializes gRPC before the first request: ffmpeg may send a short clip and exit without waiting for
+        // its file. The outcome is ignored, because a gateway may start before the cluster.
         client.getAsyncClient()
                 .getServerStatus(config.client().metadataAddresses().getFirst())
                 .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)

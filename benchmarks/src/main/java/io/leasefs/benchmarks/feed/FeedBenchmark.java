@@ -156,12 +156,7 @@ public final class FeedBenchmark {
                 .map(fault ->
                         backgroundExecutor.submit(() -> fault.injectOnSchedule(originNanos, servers, serverProcesses)))
                 .toList();
-        long endNanos = originNanos + workload.duration().toNanos();
-        while (System.nanoTime() - endNanos < 0) {
-            NANOSECONDS.sleep(Math.min(SAMPLE_INTERVAL.toNanos(), endNanos - System.nanoTime()));
-            servers.takeSample();
-            client.takeSample();
-        }
+        sampleProcessesUntil(originNanos + workload.duration().toNanos(), List.of(servers, client));
         // Only completed flushes have cost CPU time; under overload there are fewer of them than were due.
         long completedFlushCount = recorder.summarizeTotal().count();
         Usage serverUsage = servers.getUsage(completedFlushCount);
@@ -172,22 +167,28 @@ public final class FeedBenchmark {
         for (Future<Fault> injection : injections) {
             waitForResult("injecting a fault", CALL_TIMEOUT, injection);
         }
-        Histogram followLatencies = new Histogram(3);
-        long followDeadlineNanos = System.nanoTime() + workload.drainTimeout().toNanos();
-        for (Future<Histogram> follower : followers) {
-            Duration timeout = Duration.ofNanos(followDeadlineNanos - System.nanoTime());
-            waitForResult("following a feed", timeout, follower).ifPresent(followLatencies::add);
-        }
+        WaitSummary followLatency = waitForFollowers(followers);
         Measurement readResult = waitForResult("reading in the background", CALL_TIMEOUT, reads)
                 .filter(result -> result.threadCount() > 0)
                 .orElse(null);
-        return createReport(
-                results,
-                readFilesBack(),
-                readResult,
-                WaitSummary.fromHistogram(followLatencies),
-                serverUsage,
-                clientUsage);
+        return createReport(results, readFilesBack(), readResult, followLatency, serverUsage, clientUsage);
+    }
+
+    private static void sampleProcessesUntil(long endNanos, List<ProcessMonitor> monitors) throws InterruptedException {
+        while (System.nanoTime() - endNanos < 0) {
+            NANOSECONDS.sleep(Math.min(SAMPLE_INTERVAL.toNanos(), endNanos - System.nanoTime()));
+            monitors.forEach(ProcessMonitor::takeSample);
+        }
+    }
+
+    private WaitSummary waitForFollowers(List<Future<Histogram>> followers) throws InterruptedException {
+        Histogram latencies = new Histogram(3);
+        long deadlineNanos = System.nanoTime() + workload.drainTimeout().toNanos();
+        for (Future<Histogram> follower : followers) {
+            Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            waitForResult("following a feed", timeout, follower).ifPresent(latencies::add);
+        }
+        return WaitSummary.fromHistogram(latencies);
     }
 
     private List<Feed.Result> stopFeeds() {

@@ -47,6 +47,11 @@ public final class AdminCommand {
         }
     }
 
+    abstract static class ChunkServerDecisionCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+        String name;
+    }
+
     @Command(name = "resume-expiry", description = "Let retention and the trash delete files again after a restore.")
     static final class ResumeExpiryCommand extends DecisionCommand {
         @Override
@@ -58,10 +63,7 @@ public final class AdminCommand {
     @Command(
             name = "decommission",
             description = "Move all writers and replicas off a chunk server. `admin status` says when it is drained.")
-    static final class DecommissionCommand extends DecisionCommand {
-        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
-        String name;
-
+    static final class DecommissionCommand extends ChunkServerDecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setDecommissionServerName(name);
@@ -69,10 +71,7 @@ public final class AdminCommand {
     }
 
     @Command(name = "recommission", description = "Return a decommissioned chunk server to service.")
-    static final class RecommissionCommand extends DecisionCommand {
-        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
-        String name;
-
+    static final class RecommissionCommand extends ChunkServerDecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setRecommissionServerName(name);
@@ -82,10 +81,7 @@ public final class AdminCommand {
     @Command(
             name = "remove-server",
             description = "Declare the disks of a disconnected chunk server destroyed. This cannot be undone.")
-    static final class RemoveServerCommand extends DecisionCommand {
-        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
-        String name;
-
+    static final class RemoveServerCommand extends ChunkServerDecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setRemoveServerName(name);
@@ -150,7 +146,7 @@ public final class AdminCommand {
         @Override
         String selectServer(AdminConnection connection) throws IOException {
             Set<String> addresses =
-                    connection.surveyServers().responsesByAddress().keySet();
+                    connection.fetchGroupStatus().responsesByAddress().keySet();
             if (!addresses.contains(address)) {
                 throw createUsageError(
                         "ADDRESS %s is not one of the metadata servers %s".formatted(address, addresses));

@@ -36,25 +36,25 @@ final class AdminConnection implements AutoCloseable {
     }
 
     /** Asks the configured servers and all members that they name. Silent servers outside the group are left out. */
-    StatusSurvey surveyServers() throws LeaseFsException {
-        StatusSurvey survey = probe.surveyServers(List.copyOf(addresses));
-        survey.checkAccess();
-        List<String> namedMembers = survey.getStatuses().stream()
+    GroupStatus fetchGroupStatus() throws LeaseFsException {
+        GroupStatus group = probe.fetchGroupStatus(List.copyOf(addresses));
+        group.checkAccess();
+        List<String> namedMembers = group.getStatuses().stream()
                 .flatMap(status -> status.getServer().getMemberAddressesList().stream())
                 .toList();
         if (addresses.addAll(namedMembers)) {
-            return surveyServers();
+            return fetchGroupStatus();
         }
-        return survey.findLeaderStatus()
-                .map(leader -> new StatusSurvey(Maps.filterKeys(
-                        survey.responsesByAddress(),
-                        address -> survey.hasAnswerFrom(address)
+        return group.findLeaderStatus()
+                .map(leader -> new GroupStatus(Maps.filterKeys(
+                        group.responsesByAddress(),
+                        address -> group.hasAnswerFrom(address)
                                 || leader.getServer().getMemberAddressesList().contains(address))))
-                .orElse(survey);
+                .orElse(group);
     }
 
     ClusterStatus waitForLeader() throws IOException {
-        return MetadataProbe.waitForLeader(this::surveyServers, MetadataProbe.ELECTION_TIMEOUT);
+        return MetadataProbe.waitForLeader(this::fetchGroupStatus, MetadataProbe.ELECTION_TIMEOUT);
     }
 
     String waitForLeaderAddress() throws IOException {

@@ -3,7 +3,7 @@ package io.leasefs.cli.admin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
-import io.leasefs.cli.admin.StatusSurvey.ServerAlert;
+import io.leasefs.cli.admin.GroupStatus.ServerAlert;
 import io.leasefs.cli.common.ByteCounts;
 import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -29,29 +29,29 @@ final class AdminStatusCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
-        StatusSurvey survey = connection.surveyServers();
-        if (survey.getStatuses().isEmpty()) {
-            throw new IOException("no metadata server answered" + survey.describeProblems());
+        GroupStatus group = connection.fetchGroupStatus();
+        if (group.getStatuses().isEmpty()) {
+            throw new IOException("no metadata server answered" + group.describeProblems());
         }
         if (isJson) {
-            stdout.printJson(json -> writeFields(json, survey));
+            stdout.printJson(json -> writeFields(json, group));
         } else {
-            printText(survey);
+            printText(group);
         }
     }
 
-    private void printText(StatusSurvey survey) throws IOException {
-        stdout.printLine("Leader: %s%n", survey.findLeaderAddress().orElse("none"));
-        printMetadataServers(survey);
-        Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
+    private void printText(GroupStatus group) throws IOException {
+        stdout.printLine("Leader: %s%n", group.findLeaderAddress().orElse("none"));
+        printMetadataServers(group);
+        Optional<ClusterStatus> leaderStatus = group.findLeaderStatus();
         if (leaderStatus.isPresent()) {
             stdout.printLine("");
             printChunkServers(leaderStatus.get().getStorage().getServersList());
             stdout.printLine("");
             stdout.printFields(getCounters(leaderStatus.get()));
         }
-        stdout.printLine("%nAlerts: %d", survey.getAlerts().size());
-        for (ServerAlert entry : survey.getAlerts()) {
+        stdout.printLine("%nAlerts: %d", group.getAlerts().size());
+        for (ServerAlert entry : group.getAlerts()) {
             stdout.printLine(
                     "  %s (from %s)%n    cause:  %s%n    remedy: %s",
                     entry.alert().getKind(),
@@ -61,10 +61,10 @@ final class AdminStatusCommand extends ConnectedCommand {
         }
     }
 
-    private void printMetadataServers(StatusSurvey survey) throws IOException {
+    private void printMetadataServers(GroupStatus group) throws IOException {
         var rows = new ArrayList<List<String>>();
         rows.add(List.of("METADATA SERVER", "TERM", "APPLIED INDEX", "STATE"));
-        survey.responsesByAddress().forEach((address, response) -> {
+        group.responsesByAddress().forEach((address, response) -> {
             MetadataServerStatus server = response.getClusterStatus().getServer();
             rows.add(
                     response.hasFailure()
@@ -103,15 +103,15 @@ final class AdminStatusCommand extends ConnectedCommand {
         stdout.printTable(rows);
     }
 
-    private static void writeFields(JsonGenerator json, StatusSurvey survey) throws IOException {
-        json.writeStringField("leader", survey.findLeaderAddress().orElse(null));
+    private static void writeFields(JsonGenerator json, GroupStatus group) throws IOException {
+        json.writeStringField("leader", group.findLeaderAddress().orElse(null));
         json.writeArrayFieldStart("metadata_servers");
         for (Map.Entry<String, MetadataResponse> entry :
-                survey.responsesByAddress().entrySet()) {
+                group.responsesByAddress().entrySet()) {
             writeMetadataServer(json, entry.getKey(), entry.getValue());
         }
         json.writeEndArray();
-        Optional<ClusterStatus> leaderStatus = survey.findLeaderStatus();
+        Optional<ClusterStatus> leaderStatus = group.findLeaderStatus();
         if (leaderStatus.isPresent()) {
             StandardOutput.writeFields(json, getCounters(leaderStatus.get()));
             json.writeArrayFieldStart("chunk_servers");
@@ -121,7 +121,7 @@ final class AdminStatusCommand extends ConnectedCommand {
             json.writeEndArray();
         }
         json.writeArrayFieldStart("alerts");
-        for (ServerAlert entry : survey.getAlerts()) {
+        for (ServerAlert entry : group.getAlerts()) {
             json.writeStartObject();
             json.writeStringField("server", entry.address());
             json.writeStringField("kind", entry.alert().getKind());

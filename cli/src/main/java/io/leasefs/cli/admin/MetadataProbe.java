@@ -50,7 +50,7 @@ public final class MetadataProbe implements AutoCloseable {
     }
 
     /** Asks all of {@code addresses} for their status at once. A paused minority delays the result only briefly. */
-    public StatusSurvey surveyServers(List<String> addresses) {
+    public GroupStatus fetchGroupStatus(List<String> addresses) {
         var futures = new LinkedHashMap<String, CompletableFuture<MetadataResponse>>();
         addresses.forEach(address -> futures.put(address, sendRequest(address, STATUS_REQUEST, STATUS_TIMEOUT)));
         Runnable shortenTimeouts = () -> {
@@ -64,23 +64,23 @@ public final class MetadataProbe implements AutoCloseable {
         futures.values().forEach(future -> future.thenRun(shortenTimeouts));
         var responses = new LinkedHashMap<String, MetadataResponse>();
         futures.forEach((address, future) -> responses.put(address, future.join()));
-        return new StatusSurvey(responses);
+        return new GroupStatus(responses);
     }
 
     /** Returns the leader's status, after waiting up to {@code timeout} for an election. */
     public ClusterStatus waitForLeader(List<String> addresses, Duration timeout) throws IOException {
-        return waitForLeader(() -> surveyServers(addresses), timeout);
+        return waitForLeader(() -> fetchGroupStatus(addresses), timeout);
     }
 
-    static ClusterStatus waitForLeader(Surveyor surveyor, Duration timeout) throws IOException {
+    static ClusterStatus waitForLeader(StatusSource source, Duration timeout) throws IOException {
         var deadline = new Deadline(timeout);
         while (true) {
-            StatusSurvey survey = surveyor.surveyServers();
-            Optional<ClusterStatus> status = survey.findLeaderStatus();
+            GroupStatus group = source.fetchGroupStatus();
+            Optional<ClusterStatus> status = group.findLeaderStatus();
             if (status.isPresent()) {
                 return status.get();
             }
-            deadline.waitForNextPoll("there is no leader" + survey.describeProblems());
+            deadline.waitForNextPoll("there is no leader" + group.describeProblems());
         }
     }
 
@@ -114,8 +114,8 @@ public final class MetadataProbe implements AutoCloseable {
         return MetadataResponse.newBuilder().setFailure(failure).build();
     }
 
-    interface Surveyor {
-        StatusSurvey surveyServers() throws LeaseFsException;
+    interface StatusSource {
+        GroupStatus fetchGroupStatus() throws LeaseFsException;
     }
 
     private record ResponseListener(CompletableFuture<MetadataResponse> future)

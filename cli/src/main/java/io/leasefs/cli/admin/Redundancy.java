@@ -9,14 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Judges whether a cluster has its full redundancy. In both methods {@code leader} is older than {@code survey}. */
+/** Judges whether a cluster has its full redundancy. In both methods {@code leader} is older than {@code group}. */
 final class Redundancy {
     private Redundancy() {}
 
-    static List<String> listProblems(ClusterStatus leader, StatusSurvey survey) {
+    static List<String> listProblems(ClusterStatus leader, GroupStatus group) {
         List<String> problems = new ArrayList<>();
         for (String member : leader.getServer().getMemberAddressesList()) {
-            findMemberProblem(leader.getServer(), survey, member).ifPresent(problems::add);
+            findMemberProblem(leader.getServer(), group, member).ifPresent(problems::add);
         }
         StorageStatus storage = leader.getStorage();
         List<String> absentNames = storage.getServersList().stream()
@@ -37,8 +37,8 @@ final class Redundancy {
     }
 
     /** Returns why the member at {@code address} could not take over from the leader at once. */
-    static Optional<String> findMemberProblem(MetadataServerStatus leader, StatusSurvey survey, String address) {
-        MetadataResponse response = survey.responsesByAddress().get(address);
+    static Optional<String> findMemberProblem(MetadataServerStatus leader, GroupStatus group, String address) {
+        MetadataResponse response = group.responsesByAddress().get(address);
         String problem = null;
         if (response == null || !response.hasClusterStatus()) {
             problem = "does not answer";

@@ -54,10 +54,10 @@ final class TransferLeadershipCommand extends ConnectedCommand {
     private static String requestTransfer(
             AdminConnection connection, MetadataServerStatus leader, List<String> successors, Deadline deadline)
             throws IOException {
-        StatusSurvey survey = connection.surveyServers();
+        GroupStatus group = connection.fetchGroupStatus();
         List<String> problems = new ArrayList<>();
         for (String successor : successors) {
-            Optional<String> problem = Redundancy.findMemberProblem(leader, survey, successor);
+            Optional<String> problem = Redundancy.findMemberProblem(leader, group, successor);
             if (problem.isEmpty()) {
                 connection.retryCommand(AdminRequest.newBuilder().setTransferLeadershipAddress(successor), deadline);
                 return successor + " has not been elected";

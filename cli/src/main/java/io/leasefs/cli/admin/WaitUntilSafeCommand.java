@@ -26,12 +26,12 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
     void runWithConnection(AdminConnection connection) throws IOException, InterruptedException {
         var deadline = new Deadline(timeout, POLL_INTERVAL);
         var stablePeriod = new Deadline(STABLE_PERIOD);
-        Optional<ClusterStatus> leader = connection.surveyServers().findLeaderStatus();
+        Optional<ClusterStatus> leader = connection.fetchGroupStatus().findLeaderStatus();
         while (true) {
             Thread.sleep(POLL_INTERVAL);
-            StatusSurvey survey = connection.surveyServers();
-            List<String> problems = leader.map(status -> Redundancy.listProblems(status, survey))
-                    .orElseGet(() -> List.of("there is no leader" + survey.describeProblems()));
+            GroupStatus group = connection.fetchGroupStatus();
+            List<String> problems = leader.map(status -> Redundancy.listProblems(status, group))
+                    .orElseGet(() -> List.of("there is no leader" + group.describeProblems()));
             if (!problems.isEmpty()) {
                 deadline.waitForNextPoll(String.join("; ", problems));
                 stablePeriod = new Deadline(STABLE_PERIOD);
@@ -39,7 +39,7 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
                 printResult(leader.orElseThrow());
                 return;
             }
-            leader = survey.findLeaderStatus();
+            leader = group.findLeaderStatus();
         }
     }
 

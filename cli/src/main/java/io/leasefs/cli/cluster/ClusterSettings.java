@@ -107,11 +107,6 @@ public record ClusterSettings(
                 policy.trash()));
     }
 
-    public ClusterSettings withPartitionHoldTimeout(Duration timeout) {
-        return withPolicy(new MetadataSettings(
-                policy.chunkSizeBytes(), policy.leaseTimeout(), policy.deadServerTimeout(), timeout, policy.trash()));
-    }
-
     public ClusterSettings withTrashPeriod(Duration period) {
         return withPolicy(policy.withTrash(policy.trash().withPeriod(period)));
     }

@@ -1,6 +1,7 @@
 package io.leasefs.cli.cluster;
 
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.metadata.MetadataSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -110,22 +111,26 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
 
     private ClusterSettings applyOptions(ClusterSettings defaults) {
         try {
-            ClusterSettings settings = new ClusterSettings(
+            return new ClusterSettings(
                     metadataServerCount.orElse(defaults.metadataServerCount()),
                     chunkServerCount.orElse(defaults.chunkServerCount()),
                     diskCount.orElse(defaults.diskCount()),
                     basePort.filter(port -> port != 0).orElse(defaults.basePort()),
-                    defaults.policy(),
+                    applyPolicyOptions(defaults.policy()),
                     storeName.map(StoreType::parseName).orElse(defaults.storeType()),
                     gatewayCount.orElse(defaults.gatewayCount()),
                     hasTls || defaults.hasTls());
-            settings = chunkSizeBytes.map(settings::withChunkSizeBytes).orElse(settings);
-            settings = trashPeriod.map(settings::withTrashPeriod).orElse(settings);
-            settings = leaseTimeout.map(settings::withLeaseTimeout).orElse(settings);
-            settings = deadServerTimeout.map(settings::withDeadServerTimeout).orElse(settings);
-            return partitionHoldTimeout.map(settings::withPartitionHoldTimeout).orElse(settings);
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }
+    }
+
+    private MetadataSettings applyPolicyOptions(MetadataSettings defaults) {
+        return new MetadataSettings(
+                chunkSizeBytes.orElse(defaults.chunkSizeBytes()),
+                leaseTimeout.orElse(defaults.leaseTimeout()),
+                deadServerTimeout.orElse(defaults.deadServerTimeout()),
+                partitionHoldTimeout.orElse(defaults.partitionHoldTimeout()),
+                trashPeriod.map(defaults.trash()::withPeriod).orElse(defaults.trash()));
     }
 }

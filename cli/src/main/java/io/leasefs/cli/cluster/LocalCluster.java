@@ -3,15 +3,14 @@ package io.leasefs.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import io.leasefs.cli.admin.GroupStatus;
 import io.leasefs.cli.admin.MetadataProbe;
-import io.leasefs.cli.admin.StatusSurvey;
 import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.metadata.raft.DurableFiles;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
@@ -29,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * several processes may control the same directory at once.
  */
 public final class LocalCluster implements AutoCloseable {
+    public static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
+
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -65,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Calls {@link #startTemporary(Path, ClusterSettings)} with the system's temporary directory. */
     public static LocalCluster startTemporary(ClusterSettings settings) throws IOException {
-        return startTemporary(Path.of(System.getProperty("java.io.tmpdir")), settings);
+        return startTemporary(TEMPORARY_DIRECTORY, settings);
     }
 
     /**
@@ -92,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
             Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
             return cluster;
         } catch (IOException error) {
-            deleteDirectory(path);
+            DurableFiles.deletePath(path);
             throw error;
         }
     }
@@ -131,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the base URL of a node's metrics and health checks. The nodes of a temporary cluster do not serve it. */
     public String getMonitoringUrl(LocalNode node) {
-        return (getSettings().hasTls() ? "https://" : "http://") + node.getMonitoringAddress();
+        return formatUrl(node.getMonitoringAddress());
     }
 
     public ClusterSettings getSettings() {
@@ -152,9 +153,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the URL of the first gateway, without a trailing slash. */
     public Optional<String> findGatewayUrl() {
-        return gateways.stream()
-                .findFirst()
-                .map(gateway -> (getSettings().hasTls() ? "https://" : "http://") + gateway.getAddress());
+        return gateways.stream().findFirst().map(gateway -> formatUrl(gateway.getAddress()));
     }
 
     public List<LocalNode> getNodes() {
@@ -236,9 +235,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Asks the running metadata servers for their status. */
-    public StatusSurvey surveyMetadataServers() {
+    public GroupStatus surveyMetadataServers() {
         return getProbe()
-                .surveyServers(metadataServers.stream()
+                .fetchGroupStatus(metadataServers.stream()
                         .filter(LocalNode::isRunning)
                         .map(LocalNode::getAddress)
                         .toList());
@@ -279,6 +278,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private String formatUrl(String address) {
+        return (getSettings().hasTls() ? "https://" : "http://") + address;
+    }
+
     private synchronized MetadataProbe getProbe() {
         if (probe == null) {
             probe = new MetadataProbe(rootConfig);
@@ -299,28 +302,28 @@ public final class LocalCluster implements AutoCloseable {
         if (!unboundNodes.isEmpty()) {
             return Optional.of("waiting for %s to listen".formatted(joinNames(unboundNodes)));
         }
-        StatusSurvey survey = surveyMetadataServers();
+        GroupStatus group = surveyMetadataServers();
         List<LocalNode> pendingNodes =
-                nodes.stream().filter(node -> !isNodeReady(node, survey)).toList();
+                nodes.stream().filter(node -> !isNodeReady(node, group)).toList();
         if (pendingNodes.isEmpty()) {
             return Optional.empty();
         }
         return Optional.of("%s not ready%s; logs are in %s%s"
                 .formatted(
                         joinNames(pendingNodes),
-                        survey.findLeaderStatus().isPresent() ? "" : ", and there is no leader",
+                        group.findLeaderStatus().isPresent() ? "" : ", and there is no leader",
                         pendingNodes.getFirst().getLogFile().getParent(),
-                        survey.describeProblems()));
+                        group.describeProblems()));
     }
 
-    private static boolean isNodeReady(LocalNode node, StatusSurvey survey) {
+    private static boolean isNodeReady(LocalNode node, GroupStatus group) {
         if (node.getRole() == Role.GATEWAY) {
             return true;
         }
         if (node.getRole() == Role.METADATA) {
-            return survey.hasAnswerFrom(node.getAddress());
+            return group.hasAnswerFrom(node.getAddress());
         }
-        return survey.findLeaderStatus().stream()
+        return group.findLeaderStatus().stream()
                 .flatMap(status -> status.getStorage().getServersList().stream())
                 .anyMatch(server ->
                         server.getName().equals(node.getName()) && server.getState() == ChunkServerStatus.State.LIVE);
@@ -328,7 +331,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void destroyCluster() throws IOException {
         killNodes(getNodes());
-        deleteDirectory(getDirectory());
+        DurableFiles.deletePath(getDirectory());
     }
 
     private void destroyOnShutdown() {
@@ -336,12 +339,6 @@ public final class LocalCluster implements AutoCloseable {
             destroyCluster();
         } catch (IOException error) {
             ErrorMessages.printError(error);
-        }
-    }
-
-    private static void deleteDirectory(Path path) throws IOException {
-        if (Files.exists(path)) {
-            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

@@ -1,11 +1,10 @@
 package io.leasefs.cli.common;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.leasefs.metadata.raft.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -24,17 +23,9 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             Files.writeString(temporaryFile, text, WRITE, SYNC);
-            moveDurably(temporaryFile, file);
+            DurableFiles.renamePath(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
-        }
-    }
-
-    /** Renames {@code source} to {@code target}, which is in the same directory. */
-    public static void moveDurably(Path source, Path target) throws IOException {
-        Files.move(source, target, ATOMIC_MOVE);
-        try (FileChannel channel = FileChannel.open(target.toAbsolutePath().getParent())) {
-            channel.force(true);
         }
     }
 }

@@ -35,6 +35,10 @@ public abstract class Subcommand implements Callable<Integer> {
                 rootCommand.getCommandSpec().findOption("--config").getValue());
     }
 
+    protected final Path getConfigFile() {
+        return findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
+    }
+
     protected final ClientConfig loadClientConfig() throws IOException {
         Optional<Path> configFile = findConfigFile();
         return configFile.isPresent() ? ClientConfig.load(configFile.get()) : ClientConfig.loadDefault();

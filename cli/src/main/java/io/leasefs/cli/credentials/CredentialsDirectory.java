@@ -5,8 +5,8 @@ import static io.leasefs.protocol.credentials.NodeCredentials.IDENTITY_FILE_NAME
 import static io.leasefs.protocol.credentials.NodeCredentials.SECRETS_FILE_NAME;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.cli.common.PrivateFiles;
+import io.leasefs.metadata.raft.DurableFiles;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.credentials.Certificates;
 import io.leasefs.protocol.credentials.NodeCredentials;
@@ -102,13 +102,11 @@ public record CredentialsDirectory(Path path) {
         try {
             staging.writeSecrets();
             certificateWriter.writeCertificates(staging);
-            PrivateFiles.moveDurably(staging.path, target);
+            DurableFiles.renamePath(staging.path, target);
         } catch (GeneralSecurityException error) {
             throw new IOException("cannot create a certificate authority: " + error.getMessage(), error);
         } finally {
-            if (Files.exists(staging.path)) {
-                MoreFiles.deleteRecursively(staging.path, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            DurableFiles.deletePath(staging.path);
         }
     }
 

@@ -2,7 +2,6 @@ package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.cli.common.CommandLines;
-import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.RetentionPolicies;
 import io.leasefs.protocol.FilePath;
@@ -14,7 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -75,8 +74,8 @@ public final class RetentionCommand {
         @Parameters(paramLabel = "PATH", description = "The file or directory.")
         FilePath path;
 
-        @Option(names = "--json", description = "Print one JSON object.")
-        boolean isJson;
+        @Mixin
+        FieldsOption fieldsOption;
 
         @Override
         protected void runWithClient(LeaseFsClient client) throws IOException {
@@ -94,11 +93,7 @@ public final class RetentionCommand {
             if (status.hasRemainingMillis()) {
                 fields.put("expires_in", Durations.formatRounded(status.getRemainingMillis()));
             }
-            if (isJson) {
-                stdout.printJson(json -> StandardOutput.writeFields(json, fields));
-            } else {
-                stdout.printFields(fields);
-            }
+            fieldsOption.printFields(stdout, fields);
         }
     }
 }

@@ -2,7 +2,6 @@ package io.leasefs.cli.file;
 
 import com.google.common.collect.ImmutableMap;
 import io.leasefs.cli.common.ClientCommand;
-import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.FilePath;
@@ -10,7 +9,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "stat", description = "Print the type, length and state of a path.")
@@ -18,8 +17,8 @@ public final class StatCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", description = "The file or directory.")
     FilePath path;
 
-    @Option(names = "--json", description = "Print one JSON object.")
-    boolean isJson;
+    @Mixin
+    FieldsOption fieldsOption;
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
@@ -35,10 +34,6 @@ public final class StatCommand extends ClientCommand {
                         Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
                 "chunk_count", status.chunkCount(),
                 "chunk_size", status.chunkSizeBytes());
-        if (isJson) {
-            stdout.printJson(json -> StandardOutput.writeFields(json, fields));
-        } else {
-            stdout.printFields(fields);
-        }
+        fieldsOption.printFields(stdout, fields);
     }
 }

@@ -33,10 +33,6 @@ public abstract class NodeCommand extends Subcommand {
         Thread.currentThread().join();
     }
 
-    final Path getConfigFile() {
-        return findConfigFile().orElseThrow(() -> createUsageError("Missing required option: --config"));
-    }
-
     /** Starts the monitoring server of a running node, if it has an address, and returns what closes both. */
     static AutoCloseable startMonitoring(
             AutoCloseable node, Optional<String> address, NodeCredentials credentials, NodeMonitor monitor)

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft;
 
+import static io.leasefs.metadata.report.Alerts.createAlert;
+
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -102,13 +104,5 @@ final class AdmissionControl {
     private String describeBacklog(long backlogBytes) {
         return "metadata server %s throttles edits: %d bytes of its log are not in an image yet"
                 .formatted(context.address(), backlogBytes);
-    }
-
-    private static Alert createAlert(String kind, String cause, String remedy) {
-        return Alert.newBuilder()
-                .setKind(kind)
-                .setCause(cause)
-                .setRemedy(remedy)
-                .build();
     }
 }

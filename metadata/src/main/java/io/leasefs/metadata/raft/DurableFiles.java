@@ -39,7 +39,7 @@ public final class DurableFiles {
     }
 
     /** Deletes a file or a directory tree, if it exists. */
-    static void deletePath(Path path) throws IOException {
+    public static void deletePath(Path path) throws IOException {
         if (Files.exists(path)) {
             MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             syncParent(path);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.leasefs.cli.admin.StatusSurvey;
+import io.leasefs.cli.admin.GroupStatus;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
@@ -120,9 +120,9 @@ final class HealingFixture implements AutoCloseable {
 
     void waitUntilNoAlerts() throws Exception {
         waitUntil("a leader has a complete view, and no server has an alert", () -> {
-            StatusSurvey survey = nodes.surveyMetadataServers();
-            return survey.getAlerts().isEmpty()
-                    && survey.findLeaderStatus()
+            GroupStatus group = nodes.surveyMetadataServers();
+            return group.getAlerts().isEmpty()
+                    && group.findLeaderStatus()
                             .filter(status -> status.getStorage().getIsViewComplete())
                             .isPresent();
         });

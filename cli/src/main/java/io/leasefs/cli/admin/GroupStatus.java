@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param responsesByAddress a cluster status or a failure for each server that was asked
  */
-public record StatusSurvey(Map<String, MetadataResponse> responsesByAddress) {
+public record GroupStatus(Map<String, MetadataResponse> responsesByAddress) {
     /** An alert and the address of the server that raised it. */
     public record ServerAlert(String address, Alert alert) {}
 
