@@ -9,14 +9,14 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 
-/** JRaft's node, corrected where it takes a quorum from the new member list alone during a membership change. */
+/** JRaft's node, with corrections to its behavior during a membership change. */
 final class MemberNode extends NodeImpl {
     MemberNode(String groupId, PeerId peerId) {
         super(groupId, peerId);
     }
 
-    /** If the last membership in the log has one member, JRaft takes the whole log as committed, even on a follower. */
     @Override
     public boolean init(NodeOptions options) {
         if (!super.init(options)) {
@@ -25,7 +25,10 @@ final class MemberNode extends NodeImpl {
         writeLock.lock();
         try {
             if (!isLeader(false)) {
+                // If the last member list in the log has one address, JRaft takes the whole log as committed.
                 NodeInternals.setCommitIndex(this, getLastAppliedLogIndex());
+                // JRaft does not start a learner's timer, not even when the learner becomes a member.
+                ((RepeatedTimer) NodeInternals.readField(this, "electionTimer")).start();
             }
         } finally {
             writeLock.unlock();

@@ -73,6 +73,32 @@ class MembershipTest {
 
     @Test
     void addedMembersHaveNoVoteUntilTheyAreFilled() throws IOException {
+        List<TestMember> addedMembers = addLearnersAndRestartLast();
+        setMembers(group.members.subList(2, 5));
+        group.commitEntries(1);
+        waitUntil(
+                "both know that they are members",
+                () -> addedMembers.stream()
+                        .allMatch(member -> member.stateMachine.entries.contains(group.acknowledgedEntries.getLast())));
+        firstMembers.forEach(TestMember::stop);
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    @Test
+    void memberThatStartedAsLearnerRepeatsItsCandidacy() throws IOException {
+        TestMember formerLearner = addLearnersAndRestartLast().getLast();
+        setMembers(group.members);
+        group.assertAcknowledgedEntriesEverywhere();
+        group.members.forEach(member -> member.dropsRequest = (_, _) -> true);
+        waitUntil("the leader steps down", () -> group.members.stream().noneMatch(TestMember::isLeader));
+
+        formerLearner.dropsRequest = (_, _) -> false;
+
+        assertThat(group.waitForLeader()).isSameAs(formerLearner);
+    }
+
+    private List<TestMember> addLearnersAndRestartLast() throws IOException {
         group.commitEntriesUntil(
                 "the logs are purged", () -> firstMembers.stream().allMatch(TestMember::hasPurgedLog));
         List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
@@ -89,15 +115,7 @@ class MembershipTest {
         addedMembers.getLast().start();
 
         addedMembers.getFirst().dropsRequest = (_, _) -> false;
-        setMembers(group.members.subList(2, 5));
-        group.commitEntries(1);
-        waitUntil(
-                "both know that they are members",
-                () -> addedMembers.stream()
-                        .allMatch(member -> member.stateMachine.entries.contains(group.acknowledgedEntries.getLast())));
-        firstMembers.forEach(TestMember::stop);
-        group.commitEntries(3);
-        group.assertAcknowledgedEntriesEverywhere();
+        return addedMembers;
     }
 
     @Test
