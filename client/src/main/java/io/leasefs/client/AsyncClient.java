@@ -57,6 +57,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ public final class AsyncClient {
 
     private final ClientConfig config;
     private final List<ClientLoop> loops;
+    private final ClientLoop metadataLoop;
     private final MetadataClient metadata;
     private final MemoryBudget writeBudget;
     private final MemoryBudget readAheadBudget;
@@ -81,14 +83,27 @@ public final class AsyncClient {
     private final AtomicBoolean isClosing = new AtomicBoolean();
     private final CompletableFuture<Void> closeResult = new CompletableFuture<>();
 
-    /** Creates a client that connects on first use. Streams are spread over {@code eventLoops}. */
+    /** Creates a client whose metadata calls share the first of {@code eventLoops} with its streams. */
     public AsyncClient(List<? extends EventLoop> eventLoops, Network network, ClientConfig config) {
         this(eventLoops, network, PooledByteBufAllocator.DEFAULT, config);
     }
 
-    /** Creates a client that takes the buffers of its packets from {@code allocator}. */
+    /** Creates such a client that takes the buffers of its packets from {@code allocator}. */
     public AsyncClient(
             List<? extends EventLoop> eventLoops, Network network, ByteBufAllocator allocator, ClientConfig config) {
+        this(eventLoops.get(0), eventLoops, network, allocator, config);
+    }
+
+    /**
+     * Creates a client that connects on first use. Streams are spread over {@code eventLoops}. If {@code
+     * metadataEventLoop} is not among them, no flush waits behind a handshake with a new leader or a large response.
+     */
+    public AsyncClient(
+            EventLoop metadataEventLoop,
+            List<? extends EventLoop> eventLoops,
+            Network network,
+            ByteBufAllocator allocator,
+            ClientConfig config) {
         checkArgument(!eventLoops.isEmpty(), "eventLoops is empty");
         this.config = config;
         this.writerGroups = new ArrayList<>();
@@ -99,8 +114,9 @@ public final class AsyncClient {
         this.loops = eventLoops.stream()
                 .map(loop -> new ClientLoop(loop, network, allocator))
                 .toList();
+        this.metadataLoop = new ClientLoop(metadataEventLoop, network, allocator);
         this.metadata = new MetadataClient(
-                loops.get(0),
+                metadataLoop,
                 network,
                 config.metadataAddresses(),
                 config.token(),
@@ -135,6 +151,7 @@ public final class AsyncClient {
         this.config = parent.config.withToken(token);
         this.metadata = parent.metadata.withToken(token);
         this.loops = parent.loops;
+        this.metadataLoop = parent.metadataLoop;
         this.writeBudget = parent.writeBudget;
         this.readAheadBudget = parent.readAheadBudget;
         this.writerGroups = parent.writerGroups;
@@ -328,7 +345,7 @@ public final class AsyncClient {
 
     /** Completes once every event loop of this client has run a task. */
     public CompletableFuture<Void> pingEventLoops() {
-        return CompletableFuture.allOf(loops.stream()
+        return CompletableFuture.allOf(streamAllLoops()
                 .map(loop -> loop.<Boolean>submit(result -> result.complete(true)))
                 .toArray(CompletableFuture[]::new));
     }
@@ -394,10 +411,14 @@ public final class AsyncClient {
                             writerGroups.stream().map(WriterGroup::closeWriters).toArray(CompletableFuture[]::new))
                     .thenCompose(ignored -> metadata.close())
                     .thenCompose(ignored -> CompletableFuture.allOf(
-                            loops.stream().map(ClientLoop::close).toArray(CompletableFuture[]::new)))
+                            streamAllLoops().map(ClientLoop::close).toArray(CompletableFuture[]::new)))
                     .whenComplete((ignored, error) -> closeResult.complete(null));
         }
         return closeResult.copy();
+    }
+
+    private Stream<ClientLoop> streamAllLoops() {
+        return Stream.concat(Stream.of(metadataLoop), loops.stream());
     }
 
     private static <T> CompletableFuture<T> callWithPath(

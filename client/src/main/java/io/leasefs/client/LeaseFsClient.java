@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
+import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
@@ -13,6 +14,7 @@ import io.leasefs.protocol.wire.RetentionStatus;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -33,9 +35,15 @@ public final class LeaseFsClient implements Closeable {
     private boolean ownsOpenResources;
 
     private LeaseFsClient(ClientConfig config) {
-        this.loops = new EventLoopPool(BlockingCalls.IO_THREAD_NAME, config.ioThreadCount());
+        this.loops = new EventLoopPool(BlockingCalls.IO_THREAD_NAME, 1 + config.ioThreadCount());
         this.network = config.createNetwork();
-        this.client = new AsyncClient(loops.getLoops(), network, config);
+        List<EventLoop> eventLoops = loops.getLoops();
+        this.client = new AsyncClient(
+                eventLoops.get(0),
+                eventLoops.subList(1, eventLoops.size()),
+                network,
+                PooledByteBufAllocator.DEFAULT,
+                config);
         this.ownsOpenResources = true;
     }
 

@@ -27,7 +27,9 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
     private final EditLog editLog;
     private final MetadataSettings settings;
     private final AccessFilter accessFilter;
+    private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
     private MetadataState state = MetadataState.createEmpty();
     private LocationStore locations = new LocationStore();
     private @Nullable StorageManager storage;
@@ -76,6 +79,7 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
                 connection -> new ClientConnection(
                         connection,
                         editLog,
+                        refusedConnections,
                         (request, callback) -> accessFilter.handleRequest(connection, request, callback)));
         network.listen(Protocols.REPORT, () -> loop, connection -> getStorage().acceptConnection(connection));
     }
@@ -102,6 +106,8 @@ public final class MetadataServer implements LogStateMachine, ClusterSurveyor.So
         LOG.info("Leading in term {} from index {}", term, state.getAppliedIndex());
         leader = new Leader(term, loop, editLog, settings, state, getStorage());
         leader.start();
+        refusedConnections.forEach(ClientConnection::announceElection);
+        refusedConnections.clear();
     }
 
     @Override

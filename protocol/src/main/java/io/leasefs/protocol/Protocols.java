@@ -50,6 +50,9 @@ public final class Protocols {
     /** The width of a session's window of request ids, which bounds its recorded results. */
     public static final int MAX_PENDING_EDITS = 16_384;
 
+    /** The call id of the response with which a metadata server announces its election. No request has it. */
+    public static final long ELECTION_CALL_ID = 0;
+
     /** The most open sessions of a cluster. */
     public static final int MAX_SESSIONS = 100_000;
 

@@ -8,7 +8,9 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,12 +30,16 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LeaseFsStore implements FeedStore {
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
+    private static final int METADATA_THREAD_COUNT = 2;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientConfig config;
     private final LeaseFsClient blockingClient;
     private final List<AsyncClient> writingClients = new ArrayList<>();
     private final List<SocketNetwork> networks = new ArrayList<>();
+
+    /** As in {@link LeaseFsClient}, a writing client's metadata calls do not share a thread with its flushes. */
+    private final EventLoopPool metadataLoops = new EventLoopPool("metadata-client", METADATA_THREAD_COUNT);
 
     /** A write holds its buffer only while the client pushes back, so few buffers serve all feeds. */
     private final ConcurrentLinkedDeque<byte[]> freeBuffers = new ConcurrentLinkedDeque<>();
@@ -54,15 +60,20 @@ public final class LeaseFsStore implements FeedStore {
 
     /** Opens a client with its own connections, which {@link #close} closes. */
     public AsyncClient openAsyncClient(EventLoop loop) {
+        return openAsyncClient(metadataLoops.getLoops().get(writingClients.size() % METADATA_THREAD_COUNT), loop);
+    }
+
+    private AsyncClient openAsyncClient(EventLoop metadataLoop, EventLoop loop) {
         networks.add(config.createNetwork());
-        AsyncClient client = new AsyncClient(List.of(loop), networks.getLast(), config);
+        var client = new AsyncClient(
+                metadataLoop, List.of(loop), networks.getLast(), PooledByteBufAllocator.DEFAULT, config);
         writingClients.add(client);
         return client;
     }
 
     @Override
     public NamespaceClient openNamespaceClient(EventLoop loop) {
-        return new LeaseFsNamespaceClient(openAsyncClient(loop));
+        return new LeaseFsNamespaceClient(openAsyncClient(loop, loop));
     }
 
     @Override
@@ -135,6 +146,7 @@ public final class LeaseFsStore implements FeedStore {
                 .completeOnTimeout(false, CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
         networks.forEach(SocketNetwork::close);
+        metadataLoops.close();
         blockingClient.close();
     }
 

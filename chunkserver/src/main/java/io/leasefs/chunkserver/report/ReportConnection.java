@@ -44,6 +44,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     /** 10 s, counted in heartbeats, so that a pause of this process is not taken for the peer's silence. */
     private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 20;
 
+    /** 60 s, while the peer's host is reachable. After a pause, new connections would cost it every full report. */
+    private static final int MAX_DELIVERED_HEARTBEAT_COUNT = 120;
+
     private final ReportService service;
     private final ReplicaTable table;
     private final Consumer<String> closeHandler;
@@ -102,8 +105,10 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     /** Replaces a heartbeat that is still queued. */
     void queueHeartbeat(ServerHeartbeat activity) {
-        if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
-            close("it left " + MAX_UNANSWERED_HEARTBEAT_COUNT + " heartbeats unanswered");
+        int maxCount =
+                connection.detectsUnreachableHost() ? MAX_DELIVERED_HEARTBEAT_COUNT : MAX_UNANSWERED_HEARTBEAT_COUNT;
+        if (++unansweredHeartbeatCount > maxCount) {
+            close("it left " + maxCount + " heartbeats unanswered");
             return;
         }
         heartbeatActivity = activity;

@@ -1,5 +1,6 @@
 package io.leasefs.client.metadata;
 
+import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Memberships;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * to have been applied. While a call is late and the leader is silent, all servers are pinged in parallel, and the
  * calls move to whichever answers as the leader; no timeout has to expire first. Without calls there are no timers and
  * no pings, and only the leader's connection stays open.
+ *
+ * <p>Most clients of a failed leader have only a renewal pending, which can wait for a part of the lease timeout. They
+ * search after a random delay and one server at a time, because a connection costs as much as hundreds of calls.
  */
 final class LeaderChannel implements MetadataPeer.Listener {
     private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
@@ -36,9 +40,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private static final long MAX_SLOW_CALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
 
-    /** Renewals are not urgent, and every idle client sends them. */
+    private static final long MAX_RECONNECT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long RENEWAL_PROBE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-
     private static final long HANDSHAKE_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_CALL_COUNT = 1 << 18;
     private static final int MAX_PEER_COUNT = 32;
@@ -55,7 +58,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
     private long lastCallId;
-    private long lastProbeNanos = -MAX_PROBE_INTERVAL_NANOS;
+
+    /** That of the latest session. The initial value is that of the default lease timeout. */
+    private long renewalIntervalNanos = Duration.ofMillis(7500).toNanos();
+
     private boolean isClosed;
 
     LeaderChannel(EventLoop loop, Network network, List<String> addresses, Token token) {
@@ -68,7 +74,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     private MetadataPeer addPeer(String address) {
-        return peers.computeIfAbsent(address, key -> new MetadataPeer(loop, network, key, token, this));
+        return peers.computeIfAbsent(address, key -> new MetadataPeer(loop, network, key, token, clock, this));
     }
 
     /** Completes the call with the leader's response, which may hold a failure, or fails it. */
@@ -89,7 +95,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (leader != null) {
             sendCall(leader, call);
         } else {
-            probePeers(TICK_NANOS);
+            probePeers(call);
         }
     }
 
@@ -135,15 +141,17 @@ final class LeaderChannel implements MetadataPeer.Listener {
         ErrorCode code = response.getFailure().getCode();
         if (code == ErrorCode.NOT_LEADER) {
             handleNotLeader(peer, response.getLeaderAddress());
-            probePeers(TICK_NANOS);
-
+            probePeers(call);
         } else if (response.hasClusterStatus()
                 && !response.getClusterStatus().getServer().getIsLeader()) {
             // Any server answers a status request, but only a leader's answer describes the cluster.
             handleNotLeader(peer, response.getClusterStatus().getServer().getLeaderAddress());
-            probePeers(TICK_NANOS);
+            probePeers(call);
         } else if (code != ErrorCode.UNAVAILABLE && !isInconclusiveRefusal(call, code)) {
             calls.remove(call);
+            if (response.hasSession()) {
+                renewalIntervalNanos = Session.getRenewalIntervalNanos(response.getSession());
+            }
             if (!call.result.complete(response) && call.lateResultHandler != null) {
                 call.lateResultHandler.accept(response);
             }
@@ -199,8 +207,11 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (peer.equals(leader)) {
             forgetLeader();
         }
-        if (!leaderAddress.isEmpty() && !peers.containsKey(leaderAddress) && peers.size() < MAX_PEER_COUNT) {
-            addPeer(leaderAddress).sendPing(++lastCallId, clock.getElapsedNanos());
+        if (peers.containsKey(leaderAddress) || (!leaderAddress.isEmpty() && peers.size() < MAX_PEER_COUNT)) {
+            MetadataPeer namedPeer = addPeer(leaderAddress);
+            if (!namedPeer.hasConnection()) {
+                namedPeer.sendPing(++lastCallId, 0);
+            }
         }
     }
 
@@ -230,27 +241,61 @@ final class LeaderChannel implements MetadataPeer.Listener {
         return call.result.isDone() && (call.lateResultHandler == null || !call.isPossiblyApplied());
     }
 
-    private void probePeers(long minIntervalNanos) {
+    /** Looks for a leader as eagerly as {@code call} requires. */
+    private void probePeers(MetadataCall call) {
         long nowNanos = clock.getElapsedNanos();
-        if (nowNanos - lastProbeNanos >= minIntervalNanos) {
-            lastProbeNanos = nowNanos;
-            if (leader != null && isMerelySlow(leader, nowNanos)) {
-                leader.sendPing(++lastCallId, nowNanos);
-            } else {
-                peers.values().forEach(peer -> peer.sendPing(++lastCallId, nowNanos));
+        long waitNanos = nowNanos - call.startNanos;
+        long pingIntervalNanos = call.isRenewal()
+                ? RENEWAL_PROBE_DELAY_NANOS
+                : Longs.constrainToRange(waitNanos / 8, TICK_NANOS, MAX_PROBE_INTERVAL_NANOS);
+        if (leader != null && isMerelySlow(leader, call, nowNanos)) {
+            leader.sendPing(++lastCallId, pingIntervalNanos);
+            return;
+        }
+        List<MetadataPeer> newPeers = choosePeersToConnect(call, nowNanos);
+        for (MetadataPeer peer : peers.values()) {
+            if (peer.hasConnection() || newPeers.contains(peer)) {
+                peer.sendPing(++lastCallId, pingIntervalNanos);
             }
         }
     }
 
+    private List<MetadataPeer> choosePeersToConnect(MetadataCall call, long nowNanos) {
+        long waitNanos = nowNanos - call.startNanos;
+        long backoffNanos = call.isRenewal() ? waitNanos : Math.min(waitNanos / 8, MAX_RECONNECT_DELAY_NANOS);
+        long delayNanos = Math.max(TICK_NANOS, Math.min(backoffNanos, renewalIntervalNanos / 2));
+        List<MetadataPeer> duePeers = peers.values().stream()
+                .filter(peer -> peer.isConnectDue(nowNanos, delayNanos))
+                .toList();
+        if (!call.isRenewal() || duePeers.isEmpty()) {
+            return duePeers;
+        }
+        if (peers.values().stream().anyMatch(peer -> peer.isConnectingSince(nowNanos - renewalIntervalNanos / 4))) {
+            return List.of();
+        }
+        // Without the preference, unreachable servers could take every turn.
+        List<MetadataPeer> untriedPeers =
+                duePeers.stream().filter(peer -> !peer.hasFailed()).toList();
+        List<MetadataPeer> candidates = untriedPeers.isEmpty() ? duePeers : untriedPeers;
+        return List.of(candidates.get(loop.getRandom().nextInt(candidates.size())));
+    }
+
     /** Thousands of clients must not connect to the followers whenever the leader is slow. */
-    private boolean isMerelySlow(MetadataPeer knownLeader, long nowNanos) {
+    private boolean isMerelySlow(MetadataPeer knownLeader, MetadataCall call, long nowNanos) {
+        if (call.isRenewal()) {
+            long waitNanos = nowNanos - call.startNanos;
+            if (call.searchDelayNanos == 0) {
+                call.searchDelayNanos = waitNanos + (long) (loop.getRandom().nextDouble() * renewalIntervalNanos);
+            }
+            return waitNanos < call.searchDelayNanos;
+        }
         return knownLeader.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS
-                && (calls.isEmpty() || nowNanos - calls.iterator().next().startNanos < MAX_SLOW_CALL_NANOS);
+                && nowNanos - calls.iterator().next().startNanos < MAX_SLOW_CALL_NANOS;
     }
 
     private void handleTick() {
         long nowNanos = clock.getElapsedNanos();
-        long probeIntervalNanos = Long.MAX_VALUE;
+        MetadataCall mostUrgentCall = null;
         for (MetadataCall call : List.copyOf(calls)) {
             long waitNanos = nowNanos - call.startNanos;
             if (waitNanos >= call.timeoutNanos && !call.result.isDone()) {
@@ -268,9 +313,13 @@ final class LeaderChannel implements MetadataPeer.Listener {
             if (leader != null && call.callId == 0 && nowNanos - call.sendNanos >= RETRY_DELAY_NANOS) {
                 sendCall(leader, call);
             }
-            probeIntervalNanos = Math.min(probeIntervalNanos, computeProbeInterval(call, waitNanos));
+            if (needsProbe(call, waitNanos) && (mostUrgentCall == null || !call.isRenewal())) {
+                mostUrgentCall = call;
+            }
         }
-        probePeers(probeIntervalNanos);
+        if (mostUrgentCall != null && calls.contains(mostUrgentCall)) {
+            probePeers(mostUrgentCall);
+        }
         if (calls.isEmpty()) {
             tickTimer = null;
             peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
@@ -279,14 +328,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
     }
 
-    private long computeProbeInterval(MetadataCall call, long waitNanos) {
-        if (call.request.hasRenewSessionId()) {
-            return waitNanos < RENEWAL_PROBE_DELAY_NANOS ? Long.MAX_VALUE : RENEWAL_PROBE_DELAY_NANOS;
-        }
-        if (leader != null && waitNanos < PROBE_DELAY_NANOS) {
-            return Long.MAX_VALUE;
-        }
-        return Math.min(waitNanos / 8, MAX_PROBE_INTERVAL_NANOS);
+    private boolean needsProbe(MetadataCall call, long waitNanos) {
+        long delayNanos =
+                call.isRenewal() ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4) : PROBE_DELAY_NANOS;
+        return leader == null || waitNanos >= delayNanos;
     }
 
     private String describePeers() {

@@ -29,10 +29,17 @@ final class MetadataCall {
     long startNanos;
     long sendNanos;
 
+    /** For a late renewal: the wait after which it looks for another leader, or 0 if that is not drawn yet. */
+    long searchDelayNanos;
+
     MetadataCall(MetadataRequest.Builder request, long timeoutNanos, CompletableFuture<MetadataResponse> result) {
         this.request = request;
         this.timeoutNanos = timeoutNanos;
         this.result = result;
+    }
+
+    boolean isRenewal() {
+        return request.hasRenewSessionId();
     }
 
     /** Returns whether an attempt whose response is unknown may have changed the namespace. */

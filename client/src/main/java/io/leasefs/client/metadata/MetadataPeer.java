@@ -1,5 +1,7 @@
 package io.leasefs.client.metadata;
 
+import com.google.common.primitives.Longs;
+import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -17,10 +19,22 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The connection to one metadata server, opened on demand, and what that server last said about itself. */
+/**
+ * The connection to one metadata server, opened on demand, and what that server last said about itself. Thousands of
+ * clients look for a leader at once, so pings are rare, and a connection is kept for as long as it may be good.
+ */
 final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
-    private static final long PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** While the host acknowledges the pings. It is finite because a proxy acknowledges them for a lost server too. */
+    private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final long MIN_PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long MAX_PING_REPEAT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A follower announces its own election, so these pings only find new members and broken connections. */
+    private static final long FOLLOWER_PING_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
 
     interface Listener {
         void onPingResponse(MetadataPeer peer, MetadataResponse response);
@@ -36,17 +50,28 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private final Network network;
     private final String address;
     private final Token token;
+    private final CappedStopwatch clock;
     private final Listener listener;
     private @Nullable Connection<MetadataRequest> connection;
     private @Nullable Failure connectionFailure;
     private String lastRefusal = "";
     private boolean hasResponded;
     private long pingCallId;
-    private long lastPingNanos;
+    private long lastPingNanos = Long.MIN_VALUE / 2;
     private long silenceStartNanos;
     private boolean hasNewResponse;
+    private boolean isConnecting;
 
-    MetadataPeer(EventLoop loop, Network network, String address, Token token, Listener listener) {
+    /** Whether the server refused the last ping on this connection, so that it will announce its election. */
+    private boolean isFollower;
+
+    private long connectNanos;
+    private long failureNanos;
+    private double reconnectDelayFactor;
+
+    MetadataPeer(
+            EventLoop loop, Network network, String address, Token token, CappedStopwatch clock, Listener listener) {
+        this.clock = clock;
         this.token = token;
         this.loop = loop;
         this.network = network;
@@ -57,23 +82,32 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     void send(MetadataRequest request) {
         if (connection == null) {
             connection = network.connect(Protocols.METADATA, address, loop, this);
+            isConnecting = true;
+            connectNanos = clock.getElapsedNanos();
         }
         connection.send(request);
     }
 
     /**
-     * Sends a ping unless one was just sent, and closes a connection on which pings stay unanswered. An unanswered ping
-     * is repeated, because a host that has lost power resets the connection only when more bytes reach it.
+     * Sends a ping if one is due, and closes a connection on which pings stay unanswered. An unanswered ping is
+     * repeated, because the loss of a host shows only when more bytes are sent to it.
      */
-    void sendPing(long callId, long nowNanos) {
+    void sendPing(long callId, long minIntervalNanos) {
+        long nowNanos = clock.getElapsedNanos();
         if (pingCallId == 0 || hasNewResponse) {
             silenceStartNanos = nowNanos;
             hasNewResponse = false;
         }
-        if (nowNanos - silenceStartNanos > SILENCE_TIMEOUT.toNanos()) {
-            onClose(LeaseFsException.createFailure(
-                    ErrorCode.TIMEOUT, "no response for %d s", SILENCE_TIMEOUT.toSeconds()));
-        } else if (pingCallId == 0 || nowNanos - lastPingNanos >= PING_REPEAT_NANOS) {
+        long silenceNanos = nowNanos - silenceStartNanos;
+        Duration timeout =
+                connection != null && connection.detectsUnreachableHost() ? REACHABLE_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+        long intervalNanos = isFollower ? FOLLOWER_PING_INTERVAL_NANOS : minIntervalNanos;
+        if (pingCallId != 0) {
+            intervalNanos = Longs.constrainToRange(silenceNanos / 2, MIN_PING_REPEAT_NANOS, MAX_PING_REPEAT_NANOS);
+        }
+        if (silenceNanos > timeout.toNanos()) {
+            onClose(LeaseFsException.createFailure(ErrorCode.TIMEOUT, "no response for %d s", timeout.toSeconds()));
+        } else if (connection == null || nowNanos - lastPingNanos >= intervalNanos) {
             pingCallId = pingCallId == 0 ? callId : pingCallId;
             lastPingNanos = nowNanos;
             send(MetadataRequest.newBuilder()
@@ -89,12 +123,28 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         return pingCallId == 0 || hasNewResponse ? 0 : nowNanos - silenceStartNanos;
     }
 
+    boolean hasConnection() {
+        return connection != null;
+    }
+
+    /** Returns whether a connection that was opened after {@code startNanos} awaits its first response. */
+    boolean isConnectingSince(long startNanos) {
+        return isConnecting && connectNanos > startNanos;
+    }
+
+    /** Returns whether there is no connection, and about {@code delayNanos} have passed since any failure. */
+    boolean isConnectDue(long nowNanos, long delayNanos) {
+        return connection == null && (!hasFailed() || nowNanos - failureNanos >= delayNanos * reconnectDelayFactor);
+    }
+
     void disconnect() {
         if (connection != null) {
             connection.close();
             connection = null;
         }
         pingCallId = 0;
+        isConnecting = false;
+        isFollower = false;
     }
 
     /** Returns whether the last event on a connection to this server was a response. */
@@ -119,6 +169,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     public void onMessage(MetadataResponse response, ByteBuf payload) {
         connectionFailure = null;
         hasResponded = true;
+        isConnecting = false;
         hasNewResponse = true;
         if (response.hasMembership()) {
             listener.onMembership(response.getMembership());
@@ -129,8 +180,9 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         } else if (response.getCallId() != pingCallId) {
             lastRefusal = "";
         }
-        if (response.getCallId() == pingCallId) {
+        if (response.getCallId() == pingCallId || response.getCallId() == Protocols.ELECTION_CALL_ID) {
             pingCallId = 0;
+            isFollower = response.hasFailure();
             listener.onPingResponse(this, response);
         } else {
             listener.onCallResponse(this, response);
@@ -139,6 +191,10 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
 
     @Override
     public void onClose(Failure cause) {
+        // A server that is loading its image knows no tokens yet, and drops sockets after it has paid for their
+        // handshakes.
+        reconnectDelayFactor = loop.getRandom().nextDouble(0.5, 1) * (isFollower ? 4 : 1);
+        failureNanos = clock.getElapsedNanos();
         disconnect();
         connectionFailure = cause;
         hasResponded = false;

@@ -165,8 +165,12 @@ public final class Session {
         admitEdits();
     }
 
+    static long getRenewalIntervalNanos(SessionGrant grant) {
+        return Duration.ofMillis(grant.getLeaseTimeoutMillis()).toNanos() / RENEWALS_PER_LEASE_TIMEOUT;
+    }
+
     private EventLoop.Timer scheduleRenewal() {
-        long intervalNanos = Duration.ofMillis(grant.getLeaseTimeoutMillis()).toNanos() / RENEWALS_PER_LEASE_TIMEOUT;
+        long intervalNanos = getRenewalIntervalNanos(grant);
         return loop.schedule(intervalNanos - loop.getRandom().nextLong(intervalNanos / 4 + 1), this::renewSession);
     }
 

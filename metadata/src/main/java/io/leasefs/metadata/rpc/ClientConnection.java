@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -13,6 +14,7 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -29,6 +31,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final Connection<MetadataResponse> connection;
     private final EditLog editLog;
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
+    private final Set<ClientConnection> refusedConnections;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
@@ -36,13 +39,20 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private boolean isStartingPageCalls;
     private boolean isReadEnabled = true;
 
-    /** {@code requestHandler} answers each request exactly once, inline or later. */
+    /**
+     * Creates the listener of {@code connection}.
+     *
+     * @param refusedConnections holds this connection from a refused ping until it closes
+     * @param requestHandler answers each request exactly once, inline or later
+     */
     public ClientConnection(
             Connection<MetadataResponse> connection,
             EditLog editLog,
+            Set<ClientConnection> refusedConnections,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
         this.editLog = editLog;
+        this.refusedConnections = refusedConnections;
         this.requestHandler = requestHandler;
     }
 
@@ -62,7 +72,13 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             queuedPageCalls.add(request);
             startPageCalls();
         } else {
-            requestHandler.accept(request, response -> sendResponse(callId, response));
+            boolean isPing = request.hasPing();
+            requestHandler.accept(request, response -> {
+                if (isPing && response.hasFailure()) {
+                    refusedConnections.add(this);
+                }
+                sendResponse(callId, response);
+            });
         }
         updateReadState();
     }
@@ -77,6 +93,14 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     @Override
     public void onClose(Failure cause) {
         queuedPageCalls.clear();
+        refusedConnections.remove(this);
+    }
+
+    /** Tells the client that this server leads now, which spares it polling. */
+    public void announceElection() {
+        connection.send(MetadataResponse.newBuilder()
+                .setCallId(Protocols.ELECTION_CALL_ID)
+                .build());
     }
 
     private void startPageCalls() {

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 
 /**
  * One end of an ordered message connection, confined to its {@link EventLoop}. The peer receives a gapless
- * prefix of the messages, each once. A connection has no timeout of its own: a paused or partitioned peer is
+ * prefix of the messages, each once. A connection need not have a timeout: a paused or partitioned peer is
  * silent, and the protocol above detects that. No method calls the listener before it returns.
  */
 public interface Connection<M> {
@@ -39,6 +39,14 @@ public interface Connection<M> {
 
     /** Returns whether a sent payload is copied, as encryption does, so that even a mapped file occupies memory. */
     default boolean copiesPayloads() {
+        return false;
+    }
+
+    /**
+     * Returns whether the connection fails within seconds if sent bytes do not reach the peer's host. Silence then means
+     * a paused or overloaded process, which a new connection would only give more work.
+     */
+    default boolean detectsUnreachableHost() {
         return false;
     }
 

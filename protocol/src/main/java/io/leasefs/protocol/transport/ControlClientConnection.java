@@ -44,6 +44,11 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
     }
 
     @Override
+    public boolean detectsUnreachableHost() {
+        return Sockets.supportsDeliveryTimeout();
+    }
+
+    @Override
     void sendBatch(byte[] batch) {
         sentBytes += batch.length;
         call.sendMessage(batch);

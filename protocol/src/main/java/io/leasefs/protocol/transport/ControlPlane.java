@@ -1,15 +1,9 @@
 package io.leasefs.protocol.transport;
 
 import com.google.protobuf.Message;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
@@ -51,6 +45,11 @@ final class ControlPlane implements AutoCloseable {
 
     /** A shared channel replaces a socket that is silent for twice this time. */
     private static final long CHANNEL_KEEPALIVE_SECONDS = 10;
+
+    private static final int CLIENT_DELIVERY_TIMEOUT_MILLIS = 5_000;
+
+    /** Longer, because a chunk server's next connection starts with a full report. */
+    private static final int NODE_DELIVERY_TIMEOUT_MILLIS = 10_000;
 
     private final HandshakeInterceptor handshakeInterceptor;
     private final TransportSecurity security;
@@ -121,7 +120,11 @@ final class ControlPlane implements AutoCloseable {
 
     <Q extends Message, R extends Message> Connection<Q> connect(
             Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener) {
-        ManagedChannel channel = createChannelBuilder(address, loop.getIoLoop()).build();
+        NettyChannelBuilder builder = createChannelBuilder(address, loop.getIoLoop());
+        Sockets.setDeliveryTimeout(
+                builder::withOption,
+                protocol.admitsClients() ? CLIENT_DELIVERY_TIMEOUT_MILLIS : NODE_DELIVERY_TIMEOUT_MILLIS);
+        ManagedChannel channel = builder.build();
         channels.add(channel);
         var connection = new ControlClientConnection<>(loop, protocol, address, channel, security.hasTls(), () -> {
             channels.remove(channel);
@@ -138,14 +141,11 @@ final class ControlPlane implements AutoCloseable {
 
     /** Shared channels have their own thread, so that thousands of accepted sockets do not delay them. */
     ManagedChannel createSharedChannel(String address) {
-        var reconnector = new Reconnector();
-        ManagedChannel channel = createChannelBuilder(address, getIoGroup("leasefs-peer", 1))
+        NettyChannelBuilder builder = createChannelBuilder(address, getIoGroup("leasefs-peer", 1))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                .keepAliveWithoutCalls(true)
-                .intercept(reconnector)
-                .build();
-        reconnector.channel = channel;
+                .keepAliveWithoutCalls(true);
+        ManagedChannel channel = new ReconnectingChannel(builder::build);
         channels.removeIf(ManagedChannel::isTerminated);
         channels.add(channel);
         return channel;
@@ -205,19 +205,5 @@ final class ControlPlane implements AutoCloseable {
                 name,
                 key -> new MultiThreadIoEventLoopGroup(
                         threadCount, new DefaultThreadFactory(name, true), Sockets.createIoFactory()));
-    }
-
-    /** Makes a call on a failed channel connect again at once, instead of failing until gRPC's back-off ends. */
-    private static final class Reconnector implements ClientInterceptor {
-        private volatile @Nullable ManagedChannel channel;
-
-        @Override
-        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            ManagedChannel currentChannel = channel;
-            if (currentChannel != null && currentChannel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-                currentChannel.enterIdle();
-            }
-            return next.newCall(method, options);
-        }
     }
 }

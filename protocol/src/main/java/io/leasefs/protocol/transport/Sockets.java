@@ -75,6 +75,17 @@ final class Sockets {
         }
     }
 
+    static boolean supportsDeliveryTimeout() {
+        return Epoll.isAvailable();
+    }
+
+    /** Makes a socket fail once the peer's kernel has left sent bytes unacknowledged for {@code timeoutMillis}. */
+    static void setDeliveryTimeout(OptionSetter setter, int timeoutMillis) {
+        if (supportsDeliveryTimeout()) {
+            setter.setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+        }
+    }
+
     /**
      * Turns pacing off for a peer on the same host, by selecting the congestion control that Linux permits to every
      * process. Loopback has no link to protect, and where BBR is the default its timers halve the throughput. Other

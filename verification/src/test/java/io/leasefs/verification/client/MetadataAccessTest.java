@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -76,6 +78,52 @@ class MetadataAccessTest extends SimulatedClientFixture {
         cluster.waitForResult(client.createDirectory("/second", false));
 
         assertThat(destinations).containsExactly(cluster.waitForLeader().getHost());
+    }
+
+    @Test
+    void newLeaderAnnouncesItselfToClientsThatItRefused() throws IOException {
+        cluster.waitForResult(client.createDirectory("/first", false));
+        SimulatedMetadataServer leader = cluster.waitForLeader();
+        int[] followerPingCount = {0};
+        cluster.getNetwork().observeSends(envelope -> {
+            if (!envelope.destination().equals(leader.getHost())
+                    && envelope.message() instanceof MetadataRequest request
+                    && request.hasPing()) {
+                followerPingCount[0]++;
+            }
+        });
+
+        leader.crashProcess();
+        cluster.waitForResult(client.createDirectory("/second", false));
+
+        assertThat(followerPingCount[0]).isEqualTo(2);
+    }
+
+    @Test
+    void idleClientsSpreadTheirConnectionsToANewLeaderAndKeepTheirLeases() throws IOException {
+        int clientCount = 40;
+        for (int index = 0; index < clientCount; index++) {
+            cluster.createClient().createFile("/" + index);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        SimulatedMetadataServer leader = cluster.waitForLeader();
+        var connectTimesNanos = new HashMap<Long, Long>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (!envelope.destination().equals(leader.getHost()) && envelope.message() instanceof MetadataRequest) {
+                connectTimesNanos.putIfAbsent(envelope.connectionId(), cluster.getScheduler().getNanoTime());
+            }
+        });
+        Duration leaseTimeout = ClusterOptions.DEFAULT.metadataSettings().leaseTimeout();
+
+        leader.pauseProcess();
+        cluster.runFor(leaseTimeout.multipliedBy(3));
+
+        assertThat(connectTimesNanos).hasSizeBetween(clientCount, 2 * clientCount - 1);
+        assertThat(Collections.max(connectTimesNanos.values()) - Collections.min(connectTimesNanos.values()))
+                .isGreaterThan(leaseTimeout.dividedBy(8).toNanos());
+        for (int index = 0; index < clientCount; index++) {
+            assertThat(cluster.isFileClosed("/" + index)).isFalse();
+        }
     }
 
     @Test
