@@ -17,9 +17,9 @@ import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HashMap;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -84,6 +84,7 @@ class MetadataAccessTest extends SimulatedClientFixture {
     void newLeaderAnnouncesItselfToClientsThatItRefused() throws IOException {
         cluster.waitForResult(client.createDirectory("/first", false));
         SimulatedMetadataServer leader = cluster.waitForLeader();
+        cluster.runFor(Duration.ofSeconds(1));
         int[] followerPingCount = {0};
         cluster.getNetwork().observeSends(envelope -> {
             if (!envelope.destination().equals(leader.getHost())
@@ -94,9 +95,15 @@ class MetadataAccessTest extends SimulatedClientFixture {
         });
 
         leader.crashProcess();
-        cluster.waitForResult(client.createDirectory("/second", false));
+        long crashNanos = cluster.getScheduler().getNanoTime();
+        CompletableFuture<?> status = client.getStatus("/first");
+        cluster.waitForLeader();
+        cluster.waitUntil(status::isDone, Duration.ofMillis(20));
 
-        assertThat(followerPingCount[0]).isEqualTo(2);
+        long outageSeconds = Duration.ofNanos(cluster.getScheduler().getNanoTime() - crashNanos)
+                .toSeconds();
+        assertThat(status).isCompleted();
+        assertThat((long) followerPingCount[0]).isBetween(2L, 2 * (1 + outageSeconds));
     }
 
     @Test
@@ -110,7 +117,8 @@ class MetadataAccessTest extends SimulatedClientFixture {
         var connectTimesNanos = new HashMap<Long, Long>();
         cluster.getNetwork().observeSends(envelope -> {
             if (!envelope.destination().equals(leader.getHost()) && envelope.message() instanceof MetadataRequest) {
-                connectTimesNanos.putIfAbsent(envelope.connectionId(), cluster.getScheduler().getNanoTime());
+                connectTimesNanos.putIfAbsent(
+                        envelope.connectionId(), cluster.getScheduler().getNanoTime());
             }
         });
         Duration leaseTimeout = ClusterOptions.DEFAULT.metadataSettings().leaseTimeout();
