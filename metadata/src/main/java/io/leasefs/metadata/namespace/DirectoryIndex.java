@@ -1,184 +1,226 @@
 package io.leasefs.metadata.namespace;
 
-import com.google.common.primitives.Bytes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inode id of each child of a directory, in the order of {@link String#compareTo} of their names.
  *
- * <p>A tree with a node per child costs three cache misses per level: the node, its string and the string's bytes.
- * Here the tree holds leaves of up to 64 children, whose names are packed into one buffer. The tree is then small
- * enough to stay cached, and the garbage collector has no reference per child to trace.
+ * <p>A binary tree costs three cache misses per level: the node, its string and the string's bytes. This is a B+ tree
+ * whose nodes pack up to 64 names into one buffer, so the garbage collector has no reference per child to trace either.
+ * Nodes are not merged: their arrays shrink, and an empty node is dropped.
  */
 public final class DirectoryIndex {
-    private static final int MAX_LEAF_SIZE = 64;
+    private static final int MAX_NODE_SIZE = 64;
+    private static final int SPLIT_INDEX = MAX_NODE_SIZE / 2;
     private static final Charset CESU_8 = Charset.forName("CESU-8");
 
-    /** Invariant: no leaf is empty, and each holds the names from its key up to the next key. */
-    private final TreeMap<String, Leaf> leaves = new TreeMap<>();
+    private Node root = new Leaf();
 
     public boolean isEmpty() {
-        return leaves.isEmpty();
+        return root.getNameCount() == 0;
     }
 
     /** Returns the id of the child with this name, or 0. */
     public long findId(String name) {
-        Map.Entry<String, Leaf> entry = leaves.floorEntry(name);
-        if (entry == null) {
-            return 0;
+        byte[] key = encodeName(name);
+        Node node = root;
+        while (node instanceof Branch branch) {
+            node = branch.children.get(branch.findChildIndex(key));
         }
-        int index = entry.getValue().searchName(name);
-        return index < 0 ? 0 : entry.getValue().ids.getLong(index);
+        int index = node.searchName(key, 0);
+        return index < 0 ? 0 : ((Leaf) node).ids[index];
     }
 
     /** Iterates over the children whose names are above {@code name}. The index must not change meanwhile. */
     public LongIterator iterateIdsAfter(String name) {
-        Iterator<Leaf> laterLeaves = leaves.tailMap(name, false).values().iterator();
-        Map.Entry<String, Leaf> firstEntry = leaves.floorEntry(name);
-        return new LongIterator() {
-            private LongIterator ids = firstEntry == null
-                    ? LongIterators.EMPTY_ITERATOR
-                    : firstEntry.getValue().iterateIdsAfter(name);
-
-            @Override
-            public boolean hasNext() {
-                return ids.hasNext() || laterLeaves.hasNext();
-            }
-
-            @Override
-            public long nextLong() {
-                if (!ids.hasNext()) {
-                    ids = laterLeaves.next().ids.iterator();
-                }
-                return ids.nextLong();
-            }
-        };
+        return new IdIterator(encodeName(name));
     }
 
     /** Adds or replaces a child, and returns the replaced id or 0. */
     long putChild(String name, long id) {
-        Map.Entry<String, Leaf> entry = leaves.floorEntry(name);
-        Leaf leaf = entry == null ? leaves.computeIfAbsent("", _ -> new Leaf()) : entry.getValue();
-        int index = leaf.searchName(name);
-        if (index >= 0) {
-            return leaf.ids.set(index, id);
+        long replacedId = root.putEntry(encodeName(name), id);
+        if (root.getNameCount() > MAX_NODE_SIZE) {
+            var newRoot = new Branch();
+            newRoot.insertChild(0, root);
+            newRoot.insertChild(1, root.splitOffUpperHalf());
+            root = newRoot;
         }
-        leaf.insertChild(-index - 1, name, id);
-        if (leaf.ids.size() > MAX_LEAF_SIZE) {
-            Leaf upperLeaf = leaf.splitOffUpperHalf();
-            leaves.put(upperLeaf.getName(0), upperLeaf);
-        }
-        return 0;
+        return replacedId;
     }
 
     /** Removes a child that is present. */
     void removeChild(String name) {
-        Map.Entry<String, Leaf> entry = leaves.floorEntry(name);
-        Leaf leaf = entry.getValue();
-        int index = leaf.searchName(name);
-        leaf.removeChildren(index, index + 1);
-        if (leaf.ids.isEmpty()) {
-            leaves.remove(entry.getKey());
+        root.removeEntry(encodeName(name));
+        while (root instanceof Branch branch && branch.getNameCount() == 1) {
+            root = branch.children.getFirst();
         }
     }
 
-    private static final class Leaf {
-        final LongArrayList ids = new LongArrayList(1);
-        private byte[] names = new byte[0];
+    /** CESU-8 sorts as UTF-16 does. For ASCII it equals UTF-8, whose encoder is far faster. */
+    private static byte[] encodeName(String name) {
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        return bytes.length == name.length() ? bytes : name.getBytes(CESU_8);
+    }
 
-        /** The offset of each name in {@code names}, and then the end of the last. */
-        private final IntArrayList offsets = IntArrayList.of(0);
+    private abstract static sealed class Node extends PackedNames {
+        /** Returns the replaced id or 0. The caller splits a node that has grown above {@link #MAX_NODE_SIZE}. */
+        abstract long putEntry(byte[] key, long id);
 
-        /** Returns the index of {@code name}, or its insertion index as {@link java.util.Arrays#binarySearch} encodes it. */
-        int searchName(String name) {
-            byte[] key = encodeName(name);
-            int lowIndex = 0;
-            int highIndex = ids.size() - 1;
-            while (lowIndex <= highIndex) {
-                int index = (lowIndex + highIndex) >>> 1;
-                int order = Arrays.compareUnsigned(
-                        names, offsets.getInt(index), offsets.getInt(index + 1), key, 0, key.length);
-                if (order == 0) {
-                    return index;
-                } else if (order < 0) {
-                    lowIndex = index + 1;
-                } else {
-                    highIndex = index - 1;
-                }
+        abstract void removeEntry(byte[] key);
+
+        /** Returns the leaf of the lowest name above {@code key}, or null. */
+        abstract @Nullable Leaf findLeafAfter(byte[] key);
+
+        abstract Node splitOffUpperHalf();
+    }
+
+    /** Each name is a lower bound of one child, except the first, which no search reads. */
+    private static final class Branch extends Node {
+        final List<Node> children = new ArrayList<>();
+
+        int findChildIndex(byte[] key) {
+            int index = searchName(key, 1);
+            return index >= 0 ? index : -index - 2;
+        }
+
+        void insertChild(int index, Node child) {
+            insertName(index, child.getName(0));
+            children.add(index, child);
+        }
+
+        @Override
+        long putEntry(byte[] key, long id) {
+            int index = findChildIndex(key);
+            Node child = children.get(index);
+            long replacedId = child.putEntry(key, id);
+            if (child.getNameCount() > MAX_NODE_SIZE) {
+                insertChild(index + 1, child.splitOffUpperHalf());
             }
-            return -lowIndex - 1;
+            return replacedId;
         }
 
-        /** CESU-8 sorts as UTF-16 does. For ASCII it equals UTF-8, whose encoder is far faster. */
-        private static byte[] encodeName(String name) {
-            byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-            return bytes.length == name.length() ? bytes : name.getBytes(CESU_8);
-        }
-
-        LongIterator iterateIdsAfter(String name) {
-            return ids.listIterator(Math.abs(searchName(name) + 1));
-        }
-
-        String getName(int index) {
-            int startOffset = offsets.getInt(index);
-            return new String(names, startOffset, offsets.getInt(index + 1) - startOffset, CESU_8);
-        }
-
-        void insertChild(int index, String name, long id) {
-            byte[] key = encodeName(name);
-            int offset = offsets.getInt(index);
-            names = Bytes.ensureCapacity(names, getEndOffset() + key.length, getEndOffset() / 4);
-            System.arraycopy(names, offset, names, offset + key.length, getEndOffset() - offset);
-            System.arraycopy(key, 0, names, offset, key.length);
-            ids.add(index, id);
-            offsets.add(index, offset);
-            shiftOffsets(index + 1, key.length);
-        }
-
-        void removeChildren(int startIndex, int endIndex) {
-            int startOffset = offsets.getInt(startIndex);
-            int endOffset = offsets.getInt(endIndex);
-            ids.removeElements(startIndex, endIndex);
-            System.arraycopy(names, endOffset, names, startOffset, getEndOffset() - endOffset);
-            offsets.removeElements(startIndex, endIndex);
-            shiftOffsets(startIndex, startOffset - endOffset);
-            if (ids.size() <= ids.elements().length / 2) {
-                ids.trim();
-                names = Arrays.copyOf(names, getEndOffset());
-                offsets.trim();
+        @Override
+        void removeEntry(byte[] key) {
+            int index = findChildIndex(key);
+            Node child = children.get(index);
+            child.removeEntry(key);
+            if (child.getNameCount() == 0) {
+                removeNames(index, index + 1);
+                children.remove(index);
             }
         }
 
+        @Override
+        @Nullable
+        Leaf findLeafAfter(byte[] key) {
+            int index = findChildIndex(key);
+            Leaf leaf = children.get(index).findLeafAfter(key);
+            return leaf == null && index + 1 < children.size()
+                    ? children.get(index + 1).findLeafAfter(key)
+                    : leaf;
+        }
+
+        @Override
+        Branch splitOffUpperHalf() {
+            var upperBranch = new Branch();
+            List<Node> movedChildren = children.subList(SPLIT_INDEX, children.size());
+            upperBranch.children.addAll(movedChildren);
+            movedChildren.clear();
+            moveNames(SPLIT_INDEX, upperBranch);
+            return upperBranch;
+        }
+    }
+
+    private static final class Leaf extends Node {
+        long[] ids = LongArrays.EMPTY_ARRAY;
+
+        int findIndexAfter(byte[] key) {
+            return Math.abs(searchName(key, 0) + 1);
+        }
+
+        @Override
+        long putEntry(byte[] key, long id) {
+            int index = searchName(key, 0);
+            if (index >= 0) {
+                long replacedId = ids[index];
+                ids[index] = id;
+                return replacedId;
+            }
+            index = -index - 1;
+            ids = Longs.ensureCapacity(ids, getNameCount() + 1, getNameCount() / 4);
+            System.arraycopy(ids, index, ids, index + 1, getNameCount() - index);
+            ids[index] = id;
+            insertName(index, key);
+            return 0;
+        }
+
+        @Override
+        void removeEntry(byte[] key) {
+            int index = searchName(key, 0);
+            removeNames(index, index + 1);
+            System.arraycopy(ids, index + 1, ids, index, getNameCount() - index);
+            trimIds();
+        }
+
+        @Override
+        @Nullable
+        Leaf findLeafAfter(byte[] key) {
+            return findIndexAfter(key) < getNameCount() ? this : null;
+        }
+
+        @Override
         Leaf splitOffUpperHalf() {
             var upperLeaf = new Leaf();
-            int startIndex = ids.size() / 2;
-            int startOffset = offsets.getInt(startIndex);
-            upperLeaf.ids.addAll(ids.subList(startIndex, ids.size()));
-            upperLeaf.names = Arrays.copyOfRange(names, startOffset, getEndOffset());
-            upperLeaf.offsets.addAll(offsets.subList(startIndex + 1, offsets.size()));
-            upperLeaf.shiftOffsets(1, -startOffset);
-            removeChildren(startIndex, ids.size());
+            upperLeaf.ids = Arrays.copyOfRange(ids, SPLIT_INDEX, getNameCount());
+            moveNames(SPLIT_INDEX, upperLeaf);
+            trimIds();
             return upperLeaf;
         }
 
-        private int getEndOffset() {
-            return offsets.topInt();
+        private void trimIds() {
+            if (getNameCount() <= ids.length / 2) {
+                ids = Arrays.copyOf(ids, getNameCount());
+            }
+        }
+    }
+
+    private final class IdIterator implements LongIterator {
+        private @Nullable Leaf leaf;
+        private int index;
+
+        IdIterator(byte[] startAfterKey) {
+            seekAfter(startAfterKey);
         }
 
-        private void shiftOffsets(int startIndex, int distance) {
-            int[] elements = offsets.elements();
-            for (int index = startIndex; index < offsets.size(); index++) {
-                elements[index] += distance;
+        @Override
+        public boolean hasNext() {
+            return leaf != null;
+        }
+
+        @Override
+        public long nextLong() {
+            if (leaf == null) {
+                throw new NoSuchElementException();
             }
+            long id = leaf.ids[index++];
+            if (index == leaf.getNameCount()) {
+                seekAfter(leaf.getName(index - 1));
+            }
+            return id;
+        }
+
+        private void seekAfter(byte[] key) {
+            leaf = root.findLeafAfter(key);
+            index = leaf == null ? 0 : leaf.findIndexAfter(key);
         }
     }
 }

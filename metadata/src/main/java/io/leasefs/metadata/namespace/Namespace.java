@@ -222,7 +222,7 @@ public final class Namespace {
             deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
         }
         long parentId = resolvePath(getParentPath(targetPath)).id();
-        removeChild(source, timeMillis);
+        removeChild(source.parentId(), sourcePath.getName(), timeMillis);
         addChild(parentId, targetPath.getName(), source.id(), timeMillis);
         inodes.putInode(source.withLink(parentId, targetPath.getName()));
     }
@@ -245,13 +245,13 @@ public final class Namespace {
             moveToTrash(inode, path.toString(), cause, timeMillis);
             return;
         }
-        removeChild(inode, timeMillis);
+        removeChild(inode.parentId(), path.getName(), timeMillis);
         discardInode(inode);
         reclaimInodes(INLINE_RECLAIM_COUNT);
     }
 
     void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {
-        removeChild(inode, timeMillis);
+        removeChild(inode.parentId(), inode.name(), timeMillis);
         Inode content = inode.withLink(Inode.TRASH_PARENT_ID, path);
         inodes.putInode(content);
         trashEditor.get().addEntry(content, cause, timeMillis);
@@ -406,8 +406,8 @@ public final class Namespace {
         touchDirectory(parentId, timeMillis).childIds().putChild(name, childId);
     }
 
-    private void removeChild(Inode child, long timeMillis) {
-        touchDirectory(child.parentId(), timeMillis).childIds().removeChild(child.name());
+    private void removeChild(long parentId, String name, long timeMillis) {
+        touchDirectory(parentId, timeMillis).childIds().removeChild(name);
     }
 
     private DirectoryInode touchDirectory(long id, long timeMillis) {
