@@ -5,6 +5,7 @@ import static io.leasefs.benchmarks.emulation.SyntheticNamespace.DELETED_FILE_CO
 import static io.leasefs.benchmarks.emulation.SyntheticNamespace.EPOCH;
 
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageWriter;
@@ -19,6 +20,7 @@ import io.leasefs.metadata.wire.LeaseRecord;
 import io.leasefs.metadata.wire.SessionRecord;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -100,13 +102,15 @@ public final class SyntheticImage {
                 .setChunkCount(namespace.getChunkCount(fileNumber))
                 .addVersionRuns(0)
                 .addVersionRuns(EPOCH);
+        ByteBuffer lengths = ByteBuffer.allocate(file.getChunkCount() * Integer.BYTES);
         for (int chunkIndex = 0; chunkIndex < file.getChunkCount(); chunkIndex++) {
             int length = SyntheticNamespace.getChunkLength(fileNumber * CHUNKS_PER_FILE + chunkIndex);
-            file.addExtentLengths(length).setFlushPoint(file.getFlushPoint() + length);
+            lengths.putInt(length);
+            file.setFlushPoint(file.getFlushPoint() + length);
         }
         return describeLink(namespace.getFilePath(fileNumber))
                 .setId(SyntheticNamespace.FIRST_FILE_ID + fileNumber)
-                .setFile(file)
+                .setFile(file.setExtentLengths(ByteString.copyFrom(lengths.array())))
                 .build();
     }
 

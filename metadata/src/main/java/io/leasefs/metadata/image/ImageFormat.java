@@ -11,7 +11,7 @@ final class ImageFormat {
     /** "LFSIMAGE" in ASCII. */
     static final long MAGIC = 0x4C46_5349_4D41_4745L;
 
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     /** Above the largest record: a file with the most chunks, or a session with the most recorded responses. */
     static final int MAX_BLOCK_BYTES = 512 << 20;

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 /** Reads the {@link ImageFormat}. Damage of any kind is an {@link IOException}, never a partial state. */
 public final class ImageReader {
     private static final int MAX_PENDING_BLOCK_COUNT = 32;
+    private static final int MAX_PREALLOCATED_BYTES = 1 << 20;
 
     private final DataInputStream input;
     private long blockCount;
@@ -97,8 +98,7 @@ public final class ImageReader {
             if (length < 0 || length > ImageFormat.MAX_BLOCK_BYTES) {
                 throw new IOException("image block %d has the invalid length %d".formatted(blockCount, length));
             }
-            // readNBytes allocates as it reads, so a damaged length costs no more memory than the image's size.
-            byte[] block = input.readNBytes(length);
+            byte[] block = readBytes(length);
             if (block.length != length || checksum != ImageFormat.computeChecksum(blockCount, block)) {
                 throw new IOException("image block " + blockCount + " is truncated or fails its CRC32C");
             }
@@ -110,6 +110,16 @@ public final class ImageReader {
         } catch (EOFException error) {
             throw new IOException("image is truncated in block " + blockCount, error);
         }
+    }
+
+    private byte[] readBytes(int length) throws IOException {
+        if (length > MAX_PREALLOCATED_BYTES) {
+            // It allocates as it reads, so a damaged length costs no more memory than the image's size.
+            return input.readNBytes(length);
+        }
+        byte[] bytes = new byte[length];
+        input.readFully(bytes);
+        return bytes;
     }
 
     private void readPreamble() throws IOException {

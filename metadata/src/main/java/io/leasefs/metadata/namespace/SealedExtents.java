@@ -2,7 +2,9 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.leasefs.metadata.wire.FileRecord;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -117,9 +119,13 @@ public final class SealedExtents {
     }
 
     void encodeInto(FileRecord.Builder record) {
+        ByteBuffer lengths = ByteBuffer.allocate(count * Integer.BYTES);
+        long startOffset = 0;
         for (int chunkIndex = 0; chunkIndex < count; chunkIndex++) {
-            record.addExtentLengths((int) (endOffsets[chunkIndex] - getStartOffset(chunkIndex)));
+            lengths.putInt((int) (endOffsets[chunkIndex] - startOffset));
+            startOffset = endOffsets[chunkIndex];
         }
+        record.setExtentLengths(UnsafeByteOperations.unsafeWrap(lengths.array()));
         for (long value : versionRuns) {
             record.addVersionRuns(value);
         }
@@ -127,13 +133,19 @@ public final class SealedExtents {
 
     static SealedExtents decodeFrom(FileRecord record) {
         checkArgument(record.getVersionRunsCount() % 2 == 0, "version_runs has an odd length");
-        if (record.getExtentLengthsCount() == 0) {
+        byte[] lengths = record.getExtentLengths().toByteArray();
+        checkArgument(
+                lengths.length % Integer.BYTES == 0,
+                "extent_lengths has %s bytes, expected a multiple of 4",
+                lengths.length);
+        if (lengths.length == 0) {
             return EMPTY;
         }
-        long[] offsets = new long[record.getExtentLengthsCount()];
+        long[] offsets = new long[lengths.length / Integer.BYTES];
+        ByteBuffer lengthBuffer = ByteBuffer.wrap(lengths);
         long endOffset = 0;
         for (int chunkIndex = 0; chunkIndex < offsets.length; chunkIndex++) {
-            endOffset += Integer.toUnsignedLong(record.getExtentLengths(chunkIndex));
+            endOffset += Integer.toUnsignedLong(lengthBuffer.getInt(chunkIndex * Integer.BYTES));
             offsets[chunkIndex] = endOffset;
         }
         long[] runs = new long[record.getVersionRunsCount()];

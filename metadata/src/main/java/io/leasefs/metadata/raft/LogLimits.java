@@ -24,11 +24,11 @@ record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long t
      * image, that holds at any size if the download is IMAGE_SIZE_DIVISOR times as fast as the log grows.
      */
     LogLimits scaleToImage(long imageSizeBytes) {
-        long factor = Math.max(1, Math.ceilDiv(imageSizeBytes / IMAGE_SIZE_DIVISOR, imageThresholdBytes));
+        long thresholdBytes = Math.max(imageThresholdBytes, imageSizeBytes / IMAGE_SIZE_DIVISOR);
         return new LogLimits(
-                factor * imageThresholdBytes,
-                factor * imageThresholdEntryCount,
-                throttleBytes + (factor - 1) * THROTTLE_FACTOR * imageThresholdBytes,
+                thresholdBytes,
+                imageThresholdEntryCount * thresholdBytes / imageThresholdBytes,
+                throttleBytes + THROTTLE_FACTOR * (thresholdBytes - imageThresholdBytes),
                 reserveBytes);
     }
 
