@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * pages fits in the processor's cache, where a map of the files would not. An empty page is dropped.
  */
 final class LocationShard {
-    private static final int PAGE_SHIFT = 6;
+    static final int PAGE_SHIFT = 6;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final @Nullable FileLocations[] EMPTY_PAGE = new FileLocations[PAGE_SIZE];
 

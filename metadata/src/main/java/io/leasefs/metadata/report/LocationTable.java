@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 final class LocationTable {
     static final int SHARD_COUNT = 256;
-    private static final int SHARD_RUN_SHIFT = 10;
+    static final int SHARD_RUN_SHIFT = 10;
 
     private final LocationShard[] shards = new LocationShard[SHARD_COUNT];
     private final Supplier<long[]> slotOwners;

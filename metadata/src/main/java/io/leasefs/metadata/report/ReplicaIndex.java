@@ -91,6 +91,11 @@ public final class ReplicaIndex {
                 && state.getIdAllocator().isInodeIdIssued(fileId);
     }
 
+    /** Returns whether the limit of the tracked replicas leaves room for all that the running slices can add early. */
+    boolean hasRoomForEarlyReports() {
+        return trackedReplicaCount < MAX_TRACKED_REPLICAS / 4;
+    }
+
     public int getTrackedChunkCount() {
         return trackedReplicas.size();
     }

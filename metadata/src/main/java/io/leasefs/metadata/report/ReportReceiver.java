@@ -15,7 +15,6 @@ import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerHello;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -31,6 +30,10 @@ import org.slf4j.LoggerFactory;
  * <p>One server's messages are applied in order, and each only once the log has reached its position. Slices run on
  * the worker pool, one per server at a time, so different servers' full reports are applied in parallel. Signs of
  * life take effect on arrival. Any inconsistency closes the connection, and the server reports again from nothing.
+ *
+ * <p>The exception is a full report at a follower, which is applied <em>early</em>, so that it overlaps with the replay
+ * of the log. A replica whose seal is not applied yet is tracked until it is. A slice with many of those is aborted, and
+ * applied again once the log has reached its position.
  */
 public final class ReportReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(ReportReceiver.class);
@@ -42,6 +45,7 @@ public final class ReportReceiver {
     private static final long MAX_HELD_BYTES = 1 << 20;
 
     private static final long HELD_MESSAGE_OVERHEAD_BYTES = 256;
+    private static final int MAX_EARLY_UNMATCHED_COUNT = 256;
 
     private final SliceQueue sliceQueue;
     private final MetadataState state;
@@ -166,7 +170,7 @@ public final class ReportReceiver {
         }
         receiveMessage(stream, message);
         if (isAhead(stream.seenPosition)) {
-            // The first pull waits for the log, and the server sends no heartbeat until it has an answer.
+            // The first pull may wait for the log, and the server sends no heartbeat until it has an answer.
             stream.answerHeartbeat(membershipSource.get());
         }
         listener.onStreamOpened(stream);
@@ -204,14 +208,28 @@ public final class ReportReceiver {
 
     private void drainMessages(ReportStream stream) {
         while (!stream.getServer().isSliceInFlight && !stream.heldMessages.isEmpty()) {
-            if (isAhead(stream.heldMessages.element().getSeenPosition())) {
-                streamsAwaitingLog.put(stream.heldMessages.element().getSeenPosition(), stream);
-                return;
+            LogPosition position = stream.heldMessages.element().getSeenPosition();
+            if (isAhead(position)) {
+                if (!canApplyEarly(stream, position)) {
+                    streamsAwaitingLog.put(position, stream);
+                    return;
+                }
+                streamsAwaitingLog.remove(position, stream);
             }
             ReportMessage message = stream.heldMessages.remove();
             updateHeldBytes(stream, -computeHeldBytes(message));
             applyMessage(stream, message);
         }
+    }
+
+    /** An empty state confirms no replica, and an image is about to replace it. */
+    private boolean canApplyEarly(ReportStream stream, LogPosition position) {
+        return listener.equals(ReportListener.FOLLOWER)
+                && !stream.isReportComplete
+                && !stream.hasAbortedSlice
+                && state.getAppliedIndex() > 0
+                && position.getGeneration() == state.getIdAllocator().getGeneration()
+                && replicas.hasRoomForEarlyReports();
     }
 
     private static long computeHeldBytes(ReportMessage message) {
@@ -229,7 +247,7 @@ public final class ReportReceiver {
     private void applyMessage(ReportStream stream, ReportMessage message) {
         switch (message.getBodyCase()) {
             case CHANGES -> applyReports(stream, message.getChanges().getReplicasList());
-            case SLICE -> startSlice(stream, message.getSlice());
+            case SLICE -> startSlice(stream, message);
             case HEARTBEAT -> {
                 if (stream.isReportComplete && message.getHeartbeat().getSealedDigest() != stream.sealedDigest) {
                     rejectStream(stream, "its sealed_digest differs from the digest of its reported replicas");
@@ -259,32 +277,47 @@ public final class ReportReceiver {
         }
     }
 
-    private void startSlice(ReportStream stream, SealedSlice slice) {
+    private void startSlice(ReportStream stream, ReportMessage message) {
         stream.getServer().isSliceInFlight = true;
         slicePuller.recordArrival(stream);
-        var cursor = new SliceCursor(slice, stream.slot);
-        sliceQueue.submitSlice(
-                cursor, slicePuller.getPullCount(), () -> finishSlice(stream, slice.getIsLast(), cursor));
+        LogPosition position = message.getSeenPosition();
+        SliceCursor cursor = sliceQueue.createCursor(
+                message.getSlice(), stream.slot, isAhead(position) ? MAX_EARLY_UNMATCHED_COUNT : Integer.MAX_VALUE);
+        sliceQueue.submitSlice(cursor, slicePuller.getPullCount(), () -> finishSlice(stream, position, cursor));
     }
 
-    private void finishSlice(ReportStream stream, boolean isLast, SliceCursor cursor) {
+    private void finishSlice(ReportStream stream, LogPosition position, SliceCursor cursor) {
         ServerState server = stream.getServer();
         server.isSliceInFlight = false;
         slicePuller.finishPull(stream);
         if (cursor.reader.isMalformed()) {
             rejectStream(stream, "a slice has an invalid varint or a chunk index above 2^31 - 1");
         }
-        if (stream.isOpen) {
-            stream.sealedDigest ^= cursor.digestChange;
+        stream.sealedDigest ^= cursor.digestChange;
+        if (stream.isOpen && cursor.isAborted()) {
+            // Recording a replica again changes neither the table nor the digest.
+            stream.hasAbortedSlice = true;
+            ReportMessage message = ReportMessage.newBuilder()
+                    .setSeenPosition(position)
+                    .setSlice(cursor.copySlice())
+                    .build();
+            stream.heldMessages.addFirst(message);
+            updateHeldBytes(stream, computeHeldBytes(message));
+        } else if (stream.isOpen) {
             applyReports(stream, cursor.unmatchedReplicas);
+            continueReport(stream, cursor.isLast, cursor.reader.getFileId());
         }
-        if (stream.isOpen && isLast) {
+        sliceQueue.releaseCursor(cursor, slicePuller.getPullCount());
+        drainMessages(server.getStream());
+    }
+
+    private void continueReport(ReportStream stream, boolean wasLastSlice, long lastSlicedFileId) {
+        if (stream.isOpen && wasLastSlice) {
             stream.isReportComplete = true;
             listener.onReportComplete();
         } else if (stream.isOpen) {
-            slicePuller.requestSlice(stream, cursor.reader.getFileId());
+            slicePuller.requestSlice(stream, lastSlicedFileId);
         }
-        drainMessages(server.getStream());
     }
 
     private void rejectStream(ReportStream stream, String reason) {

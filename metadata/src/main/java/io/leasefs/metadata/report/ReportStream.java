@@ -7,7 +7,7 @@ import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * One report connection of one chunk server. It outlives the connection: the replicas that it reported are presumed
@@ -21,7 +21,7 @@ public final class ReportStream {
     final Connection<ReportCommand> connection;
 
     /** Messages that wait for the log to reach their position, or for a slice to be applied. */
-    final Queue<ReportMessage> heldMessages = new ArrayDeque<>();
+    final Deque<ReportMessage> heldMessages = new ArrayDeque<>();
 
     long heldByteCount;
     int slot = SlotTable.NO_SLOT;
@@ -31,6 +31,7 @@ public final class ReportStream {
     boolean isOpen = true;
     boolean isRetired;
     boolean isReportComplete;
+    boolean hasAbortedSlice;
     LogPosition seenPosition = LogPosition.getDefaultInstance();
     LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
 

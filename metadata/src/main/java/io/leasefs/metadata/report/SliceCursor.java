@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.SealedSlice;
@@ -11,6 +12,10 @@ final class SliceCursor {
     final SliceReader reader;
     final int slot;
     final boolean isEmpty;
+    final boolean isLast;
+    final byte[] buffer;
+    private final int length;
+    private final int maxUnmatchedCount;
 
     /** The replicas that the logged extents do not confirm, which were not recorded. */
     final List<ReplicaReport> unmatchedReplicas = new ArrayList<>();
@@ -18,10 +23,27 @@ final class SliceCursor {
     /** The XOR of the digests of the replicas that were new for the slot. */
     long digestChange;
 
-    /** Creates a cursor at the first replica. */
-    SliceCursor(SealedSlice slice, int slot) {
-        this.reader = new SliceReader(slice);
+    /** Creates a cursor at the first replica of a copy of {@code slice} in {@code buffer}. */
+    SliceCursor(SealedSlice slice, byte[] buffer, int slot, int maxUnmatchedCount) {
+        this.maxUnmatchedCount = maxUnmatchedCount;
+        this.buffer = buffer;
+        this.length = slice.getReplicas().size();
+        this.isLast = slice.getIsLast();
+        slice.getReplicas().copyTo(buffer, 0);
+        this.reader = new SliceReader(buffer, length);
         this.slot = slot;
         this.isEmpty = !reader.readReplica();
+    }
+
+    SealedSlice copySlice() {
+        return SealedSlice.newBuilder()
+                .setReplicas(ByteString.copyFrom(buffer, 0, length))
+                .setIsLast(isLast)
+                .build();
+    }
+
+    /** Returns whether so many replicas are unmatched that the rest of the slice is skipped. */
+    boolean isAborted() {
+        return unmatchedReplicas.size() > maxUnmatchedCount;
     }
 }

@@ -2,8 +2,11 @@ package io.leasefs.metadata.report;
 
 import com.google.common.collect.Lists;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.SealedSlice;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class SliceQueue {
     private final LocationTable locations;
     private List<QueuedSlice> queuedSlices = new ArrayList<>();
     private EventLoop.@Nullable Timer groupTimer;
+    private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
 
     private record QueuedSlice(SliceCursor cursor, Runnable callback) {}
 
@@ -31,6 +35,28 @@ final class SliceQueue {
         this.loop = loop;
         this.workerPool = workerPool;
         this.locations = locations;
+    }
+
+    /**
+     * Copies {@code slice} into a reused buffer. A slice waits through several young collections, so the gigabytes of a cold
+     * start's reports would otherwise all be promoted.
+     */
+    SliceCursor createCursor(SealedSlice slice, int slot, int maxUnmatchedCount) {
+        int length = slice.getReplicas().size();
+        byte[] buffer = freeBuffers.poll();
+        return new SliceCursor(
+                slice,
+                buffer != null && buffer.length >= length ? buffer : new byte[length + length / 8],
+                slot,
+                maxUnmatchedCount);
+    }
+
+    /** Takes back the buffer of an applied slice, and keeps one for each of {@code pullCount} further slices. */
+    void releaseCursor(SliceCursor cursor, int pullCount) {
+        freeBuffers.push(cursor.buffer);
+        while (freeBuffers.size() > pullCount) {
+            freeBuffers.removeLast();
+        }
     }
 
     /**

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.report.CommandSender;
+import io.leasefs.metadata.report.DiscardingConnection;
+import io.leasefs.metadata.report.InlineLoop;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.ReplicaIndex;
@@ -14,22 +16,17 @@ import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceWriter;
-import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaderTerm;
-import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
-import java.util.Random;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -106,62 +103,11 @@ class ChunkReconcilerTest {
                         .setAvailableBytes(availableBytes));
         var slice = new SliceWriter();
         files.forEach(file -> slice.addReplica(file.getFileId(), 0, file.getEpoch()));
-        ConnectionListener<ReportMessage> listener = receiver.acceptConnection(new DiscardingConnection());
+        ConnectionListener<ReportMessage> listener = receiver.acceptConnection(new DiscardingConnection(loop));
         Stream.of(
                         ReportMessage.newBuilder().setHello(hello),
                         ReportMessage.newBuilder().setSlice(slice.buildSlice(true)),
                         ReportMessage.newBuilder().setTermAccepted(TERM))
                 .forEach(message -> listener.onMessage(message.build(), Unpooled.EMPTY_BUFFER));
-    }
-
-    /** Runs tasks on the calling thread. Its clock does not advance, so no timer fires. */
-    private static final class InlineLoop implements EventLoop {
-        private final Random random = new Random(1);
-
-        @Override
-        public void execute(Runnable task) {
-            task.run();
-        }
-
-        @Override
-        public long getNanoTime() {
-            return 0;
-        }
-
-        @Override
-        public long getWallClockMillis() {
-            return 0;
-        }
-
-        @Override
-        public RandomGenerator getRandom() {
-            return random;
-        }
-
-        @Override
-        public Timer schedule(long delayNanos, Runnable task) {
-            return () -> {};
-        }
-    }
-
-    private final class DiscardingConnection implements Connection<ReportCommand> {
-        @Override
-        public EventLoop getLoop() {
-            return loop;
-        }
-
-        @Override
-        public void send(ReportCommand command, ByteBuf payload) {}
-
-        @Override
-        public boolean isWritable() {
-            return true;
-        }
-
-        @Override
-        public void setReadEnabled(boolean isEnabled) {}
-
-        @Override
-        public void close() {}
     }
 }

@@ -146,7 +146,7 @@ class LocationTableTest {
             expectedSlots.put(chunkId, slots);
         }
         List<SliceCursor> cursors = IntStream.range(0, SERVER_COUNT)
-                .mapToObj(index -> new SliceCursor(writers.get(index).buildSlice(true), index + 1))
+                .mapToObj(index -> createCursor(writers.get(index).buildSlice(true), index + 1))
                 .toList();
 
         new SliceMerger(table).applySlices(cursors);
@@ -176,8 +176,12 @@ class LocationTableTest {
         assertThat(listSlots(new ChunkId(file.id(), 1))).isEmpty();
     }
 
+    private static SliceCursor createCursor(SealedSlice slice, int slot) {
+        return new SliceCursor(slice, new byte[2 * slice.getReplicas().size()], slot, Integer.MAX_VALUE);
+    }
+
     private SliceCursor applySlice(SealedSlice slice, int slot) {
-        var cursor = new SliceCursor(slice, slot);
+        var cursor = createCursor(slice, slot);
         new SliceMerger(table).applySlices(List.of(cursor));
         return cursor;
     }

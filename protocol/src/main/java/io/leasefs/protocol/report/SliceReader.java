@@ -6,25 +6,48 @@ import java.io.IOException;
 
 /** Decodes one {@link SealedSlice}, without an allocation per replica. */
 public final class SliceReader {
+    private static final int MIN_REPLICA_BYTES = 3;
+
+    private final byte[] bytes;
     private final CodedInputStream input;
+    private final int length;
+    private int offset;
     private long fileId;
     private int chunkIndex;
     private long version;
     private boolean isMalformed;
 
     public SliceReader(SealedSlice slice) {
-        input = slice.getReplicas().newCodedInput();
+        this(slice.getReplicas().toByteArray(), slice.getReplicas().size());
+    }
+
+    /** Decodes the first {@code length} bytes of {@code bytes}, which are a copy of {@link SealedSlice#getReplicas}. */
+    public SliceReader(byte[] bytes, int length) {
+        this.bytes = bytes;
+        this.length = length;
+        input = CodedInputStream.newInstance(bytes, 0, length);
     }
 
     /** Advances to the next replica. Returns false at the end of the slice, and from its first malformed replica on. */
     public boolean readReplica() {
+        if (length - offset < MIN_REPLICA_BYTES || (bytes[offset] | bytes[offset + 1] | bytes[offset + 2]) < 0) {
+            return offset < length && readLongReplica();
+        }
+        fileId += bytes[offset];
+        chunkIndex = bytes[offset + 1];
+        version = bytes[offset + 2];
+        offset += MIN_REPLICA_BYTES;
+        return !isMalformed;
+    }
+
+    /** Reads a replica that is truncated or has a varint of several bytes. */
+    private boolean readLongReplica() {
         try {
-            if (input.isAtEnd()) {
-                return false;
-            }
+            input.skipRawBytes(offset - input.getTotalBytesRead());
             fileId += input.readUInt64();
             chunkIndex = input.readUInt32();
             version = input.readUInt64();
+            offset = input.getTotalBytesRead();
             isMalformed |= chunkIndex < 0;
         } catch (IOException error) {
             isMalformed = true;
