@@ -1,9 +1,7 @@
 package io.leasefs.hadoop;
 
 import java.io.IOException;
-import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileContextMainOperationsBaseTest;
 import org.apache.hadoop.fs.FileContextTestHelper;
 import org.apache.hadoop.fs.FileSystem;
@@ -182,9 +180,7 @@ final class ContractTest {
     final class FileContextSuite extends FileContextMainOperationsBaseTest {
         @BeforeAll
         static void openFileContext() throws IOException {
-            Configuration configuration = SharedCluster.createConfiguration();
-            configuration.set("fs.AbstractFileSystem.leasefs.impl", "io.leasefs.hadoop.LeaseFsAbstractFileSystem");
-            fc = FileContext.getFileContext(URI.create("leasefs://file-context"), configuration);
+            fc = SharedCluster.createFileContext();
         }
 
         @Override

@@ -15,13 +15,13 @@ import io.leasefs.protocol.security.Token;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
@@ -39,8 +39,10 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.test.LambdaTestUtils;
+import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +153,32 @@ final class FileSystemTest {
         assertThat(readText(file) + readText(otherFile)).isEqualTo("ab");
     }
 
+    /** Each of these calls takes a second step when it finds the path. Both orders with the deletion succeed. */
+    @Test
+    void succeedsWhileExistingPathIsDeleted() throws Exception {
+        FileContext context = SharedCluster.createFileContext();
+        for (int round = 0; round < 40; round++) {
+            fileSystem.mkdirs(file);
+            runDuringDeletion(() -> context.mkdir(file, null, false));
+
+            fileSystem.create(file).close();
+            runDuringDeletion(() -> IOUtils.closeStream(context.create(file, EnumSet.of(CREATE, APPEND))));
+
+            fileSystem.mkdirs(file);
+            fileSystem.create(otherFile).close();
+            runDuringDeletion(
+                    () -> assertThat(fileSystem.rename(otherFile, file)).isTrue());
+        }
+    }
+
+    private void runDuringDeletion(InvocationRaisingIOE operation) throws Exception {
+        var deletion = new FutureTask<>(() -> fileSystem.delete(file, true));
+        new Thread(deletion).start();
+        operation.apply();
+        assertThat(deletion.get()).isTrue();
+        fileSystem.delete(file, true);
+    }
+
     @Test
     void neverDeletesRoot() throws IOException {
         assertThat(fileSystem.delete(new Path("/"), true)).isFalse();
@@ -161,9 +189,7 @@ final class FileSystemTest {
 
     @Test
     void servesFileContext() throws IOException {
-        Configuration configuration = SharedCluster.createConfiguration();
-        configuration.set("fs.AbstractFileSystem.leasefs.impl", "io.leasefs.hadoop.LeaseFsAbstractFileSystem");
-        FileContext context = FileContext.getFileContext(URI.create("leasefs://context"), configuration);
+        FileContext context = SharedCluster.createFileContext();
         context.mkdir(directory, null, false);
         assertThatThrownBy(() -> context.mkdir(new Path(file, "child"), null, false))
                 .isInstanceOf(FileNotFoundException.class);

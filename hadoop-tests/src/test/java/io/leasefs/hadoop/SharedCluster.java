@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.util.ShutdownHookManager;
 
@@ -31,6 +32,12 @@ final class SharedCluster {
         configuration.set(
                 "fs.leasefs.config", getCluster().getClientConfigFile().toString());
         return configuration;
+    }
+
+    static FileContext createFileContext() throws IOException {
+        Configuration configuration = SharedCluster.createConfiguration();
+        configuration.set("fs.AbstractFileSystem.leasefs.impl", "io.leasefs.hadoop.LeaseFsAbstractFileSystem");
+        return FileContext.getFileContext(URI.create("leasefs://context"), configuration);
     }
 
     private static LocalCluster startCluster() {

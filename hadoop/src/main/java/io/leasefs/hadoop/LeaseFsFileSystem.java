@@ -15,6 +15,7 @@ import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -183,23 +184,34 @@ public class LeaseFsFileSystem extends FileSystem implements LeaseRecoverable {
             if (sourceName.equals(targetName)) {
                 return !client.getStatus(sourceName).isDirectory();
             }
-            try {
-                client.renamePath(sourceName, targetName, false);
-            } catch (AlreadyExistsException error) {
-                if (!client.getStatus(targetName).isDirectory()) {
-                    return false;
-                }
-                client.renamePath(
-                        sourceName,
-                        targetName + "/" + FilePath.parse(sourceName).getName(),
-                        false);
-            }
+            movePath(sourceName, targetName);
             return true;
         } catch (LeaseFsException error) {
             return switch (error.getCode()) {
                 case NOT_FOUND, ALREADY_EXISTS, INVALID_ARGUMENT -> false;
                 default -> throw translateCreationException(error);
             };
+        }
+    }
+
+    private void movePath(String sourceName, String targetName) throws IOException {
+        while (true) {
+            try {
+                client.renamePath(sourceName, targetName, false);
+                return;
+            } catch (AlreadyExistsException existingTarget) {
+                try {
+                    client.renamePath(
+                            sourceName,
+                            targetName + "/" + FilePath.parse(sourceName).getName(),
+                            false);
+                    return;
+                } catch (NotFoundException error) {
+                    // The source or the target was deleted between the two steps.
+                } catch (LeaseFsException error) {
+                    throw error.getCode() == ErrorCode.NOT_DIRECTORY ? existingTarget : error;
+                }
+            }
         }
     }
 
@@ -370,13 +382,21 @@ public class LeaseFsFileSystem extends FileSystem implements LeaseRecoverable {
                 .withOverwrite(flags.contains(CreateFlag.OVERWRITE))
                 .withCreateParents(createParents);
         statistics.incrementWriteOps(1);
-        try {
-            return wrapOutput(client.createFile(pathName, options));
-        } catch (LeaseFsException error) {
-            if (isAppend && error instanceof AlreadyExistsException) {
-                return append(path);
+        while (true) {
+            try {
+                return wrapOutput(client.createFile(pathName, options));
+            } catch (LeaseFsException error) {
+                if (!isAppend || !(error instanceof AlreadyExistsException)) {
+                    throw translateCreationException(error);
+                }
             }
-            throw translateCreationException(error);
+            try {
+                return wrapOutput(client.appendFile(pathName));
+            } catch (NotFoundException error) {
+                // The file was deleted between the two steps.
+            } catch (LeaseFsException error) {
+                throw translateException(error, path);
+            }
         }
     }
 
@@ -384,12 +404,20 @@ public class LeaseFsFileSystem extends FileSystem implements LeaseRecoverable {
     void createDirectory(Path path, boolean createParents) throws IOException {
         String pathName = getPathName(path);
         statistics.incrementWriteOps(1);
-        try {
-            client.createDirectory(pathName, createParents);
-        } catch (LeaseFsException error) {
-            if (createParents
-                    || !(error instanceof AlreadyExistsException)
-                    || !getFileStatus(path).isDirectory()) {
+        while (true) {
+            try {
+                client.createDirectory(pathName, createParents);
+                return;
+            } catch (LeaseFsException error) {
+                try {
+                    if (!createParents
+                            && error instanceof AlreadyExistsException
+                            && getFileStatus(path).isDirectory()) {
+                        return;
+                    }
+                } catch (FileNotFoundException deletedPath) {
+                    continue;
+                }
                 throw translateCreationException(error);
             }
         }
