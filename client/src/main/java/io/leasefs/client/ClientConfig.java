@@ -95,11 +95,11 @@ public record ClientConfig(
 
     /** Reads a properties file. */
     public static ClientConfig load(Path path) throws ConfigException {
-        return readFrom(path, PropertiesFile.load(path, KNOWN_KEYS));
+        return readFrom(PropertiesFile.load(path, KNOWN_KEYS));
     }
 
-    /** Reads the client's settings from {@code file}, which was loaded from {@code path} and may have others too. */
-    public static ClientConfig readFrom(Path path, PropertiesFile file) throws ConfigException {
+    /** Reads the client's settings from {@code file}, which may have others too. */
+    public static ClientConfig readFrom(PropertiesFile file) throws ConfigException {
         ClientConfig defaults = create(file.getString(CLUSTER_ID), file.getAddresses(METADATA_ADDRESSES));
         try {
             return new ClientConfig(
@@ -114,7 +114,7 @@ public record ClientConfig(
                     ClientCredentials.readToken(file),
                     ClientCredentials.readTransportSecurity(file));
         } catch (IllegalArgumentException error) {
-            throw new ConfigException(path + ": " + error.getMessage());
+            throw file.createError(error);
         }
     }
 

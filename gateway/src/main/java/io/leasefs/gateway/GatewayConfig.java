@@ -9,7 +9,6 @@ import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.NodeRole;
-import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -44,13 +43,12 @@ public record GatewayConfig(
     private static final int DEFAULT_MAX_REQUEST_COUNT = 5000;
     private static final int MAX_REQUEST_COUNT_LIMIT = 1_000_000;
 
-    public static GatewayConfig load(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(path, KNOWN_KEYS);
+    public static GatewayConfig readFrom(PropertiesFile file) throws ConfigException {
         int maxRequestCount = file.getInteger(MAX_REQUESTS, DEFAULT_MAX_REQUEST_COUNT);
         if (maxRequestCount < 1 || maxRequestCount > MAX_REQUEST_COUNT_LIMIT) {
             throw file.createError(MAX_REQUESTS, "must be between 1 and " + MAX_REQUEST_COUNT_LIMIT);
         }
-        ClientConfig client = ClientConfig.readFrom(path, file);
+        ClientConfig client = ClientConfig.readFrom(file);
         NodeCredentials credentials = NodeCredentials.readFrom(file, NodeRole.GATEWAY);
         return new GatewayConfig(
                 client.withTransportSecurity(credentials.getTransportSecurity()),

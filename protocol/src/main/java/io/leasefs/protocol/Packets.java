@@ -3,8 +3,6 @@ package io.leasefs.protocol;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The packet format, which is the same on the wire and on disk. A packet does not name its chunk, so a writer
@@ -105,11 +103,8 @@ public final class Packets {
     }
 
     private static int computeChecksum(ByteBuf buffer, int index) {
-        var checksum = new CRC32C();
-        for (ByteBuffer part : buffer.nioBuffers(index + FLAGS_INDEX, getPacketLength(buffer, index) - FLAGS_INDEX)) {
-            checksum.update(part);
-        }
-        return (int) checksum.getValue();
+        return Crc32c.computeChecksum(
+                buffer.nioBuffers(index + FLAGS_INDEX, getPacketLength(buffer, index) - FLAGS_INDEX));
     }
 
     private static LeaseFsException createMismatch(long fileId, String problem) {

@@ -60,28 +60,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
                     stream.close();
                 }
             }
-            case CREATE, QUERY -> {
-                Failure refusal = request.hasQuery()
-                        ? service.grants.findRefusal(request.getQuery())
-                        : service.grants.findRefusal(request.getCreate());
-                if (refusal == null) {
-                    connection.markAuthenticated();
-                }
-                if (stream != null) {
-                    stream.close();
-                    rejectStream(streamId, ErrorCode.INVALID_ARGUMENT, "is already open");
-                } else if (refusal != null) {
-                    sendResponse(streamId, PipelineResponse.newBuilder().setFailure(refusal));
-                } else if (service.streamCount >= MAX_STREAM_COUNT) {
-                    rejectStream(streamId, ErrorCode.UNAVAILABLE, "exceeds the limit of " + MAX_STREAM_COUNT);
-                } else if (request.hasQuery()) {
-                    answerQuery(streamId, request.getQuery());
-                } else {
-                    var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
-                    addStream(streamId, writeStream);
-                    writeStream.createReplicas();
-                }
-            }
+            case CREATE, QUERY -> openStream(request);
             case HEARTBEAT, BODY_NOT_SET -> {}
         }
     }
@@ -125,6 +104,31 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         if (!isClosed) {
             monitor.recordReceive();
             connection.setReadEnabled(true);
+        }
+    }
+
+    private void openStream(PipelineRequest request) {
+        long streamId = request.getStreamId();
+        SessionStream stream = streams.get(streamId);
+        Failure refusal = request.hasQuery()
+                ? service.grants.findRefusal(request.getQuery())
+                : service.grants.findRefusal(request.getCreate());
+        if (refusal == null) {
+            connection.markAuthenticated();
+        }
+        if (stream != null) {
+            stream.close();
+            rejectStream(streamId, ErrorCode.INVALID_ARGUMENT, "is already open");
+        } else if (refusal != null) {
+            sendResponse(streamId, PipelineResponse.newBuilder().setFailure(refusal));
+        } else if (service.streamCount >= MAX_STREAM_COUNT) {
+            rejectStream(streamId, ErrorCode.UNAVAILABLE, "exceeds the limit of " + MAX_STREAM_COUNT);
+        } else if (request.hasQuery()) {
+            answerQuery(streamId, request.getQuery());
+        } else {
+            var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
+            addStream(streamId, writeStream);
+            writeStream.createReplicas();
         }
     }
 

@@ -125,17 +125,17 @@ public final class CommandProcessor {
             pacedCommands.addCommand(delete, () -> deleteReplica(delete));
         }
         for (CopyReplica copy : command.getCopiesList()) {
-            pacedCommands.addCommand(
-                    copy,
-                    () -> runOperation(
-                            MAX_RUNNING_COUNT,
-                            () -> copier.copyReplica(copy)
-                                    .thenAccept(result -> connection.queueMessage(
-                                            ReportMessage.newBuilder().setCopyResult(result)))));
+            pacedCommands.addCommand(copy, () -> runOperation(MAX_RUNNING_COUNT, () -> copyReplica(connection, copy)));
         }
         for (VerifyReplica verification : command.getVerificationsList()) {
             scrubber.requestVerification(new ChunkId(verification.getFileId(), verification.getChunkIndex()));
         }
+    }
+
+    private CompletableFuture<Void> copyReplica(ReportConnection connection, CopyReplica copy) {
+        return copier.copyReplica(copy)
+                .thenAccept(result ->
+                        connection.queueMessage(ReportMessage.newBuilder().setCopyResult(result)));
     }
 
     private void deleteReplica(DeleteReplica delete) {

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskFile;
+import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +103,6 @@ final class StateFile {
     }
 
     private static int computeChecksum(ByteBuffer slot) {
-        var checksum = new CRC32C();
-        checksum.update(slot.slice(Integer.BYTES, SLOT_BYTES - Integer.BYTES));
-        return (int) checksum.getValue();
+        return Crc32c.computeChecksum(slot.slice(Integer.BYTES, SLOT_BYTES - Integer.BYTES));
     }
 }

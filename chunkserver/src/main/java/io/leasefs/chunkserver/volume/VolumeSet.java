@@ -126,8 +126,7 @@ public final class VolumeSet {
             if (volume.isFailed()) {
                 usage.addFailedDisks(volume.getName());
             } else if (volume.isHealthy()) {
-                // A failing disk adds no capacity either. Otherwise it would appear full, and the trash would be
-                // purged.
+                // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
                         .setUsedBytes(usage.getUsedBytes() + volume.getUsedBytes())
                         .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes());

@@ -4,6 +4,8 @@ import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,10 +24,11 @@ final class RestoreCommand extends Subcommand {
     protected void runCommand() throws IOException {
         Path configFile = findConfigFile()
                 .orElseThrow(() -> createUsageError("--config must name a metadata server's configuration file"));
-        MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
+        PropertiesFile properties = PropertiesFile.load(configFile, NodeConfigFiles.METADATA_SERVER_KEYS);
+        MetadataNodeConfig config = NodeConfigFiles.readMetadataServerConfig(properties);
         MetadataNode.restoreBackup(
                 config,
-                NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER)
+                ListenerConfig.readFrom(properties, NodeRole.METADATA_SERVER, config.address())
                         .credentials(),
                 file);
         stdout.printLine("Restored. Start this server with metadata.addresses=%s.", config.address());

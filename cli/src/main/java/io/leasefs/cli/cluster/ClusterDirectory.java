@@ -58,12 +58,9 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         }
         var knownKeys = new ArrayList<>(ClusterSettings.DEFAULT.toProperties().keySet());
         knownKeys.add(CLUSTER_ID);
-        Path settingsFile = path.resolve(SETTINGS_FILE_NAME);
-        PropertiesFile file = PropertiesFile.load(settingsFile, knownKeys);
+        PropertiesFile file = PropertiesFile.load(path.resolve(SETTINGS_FILE_NAME), knownKeys);
         return new ClusterDirectory(
-                path.toAbsolutePath().normalize(),
-                file.getString(CLUSTER_ID),
-                ClusterSettings.readFrom(settingsFile, file));
+                path.toAbsolutePath().normalize(), file.getString(CLUSTER_ID), ClusterSettings.readFrom(file));
     }
 
     CredentialsDirectory getCredentials() {

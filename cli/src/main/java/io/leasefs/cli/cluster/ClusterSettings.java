@@ -10,7 +10,6 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.config.Units;
-import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -131,7 +130,7 @@ public record ClusterSettings(
                 metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, isEnabled);
     }
 
-    static ClusterSettings readFrom(Path path, PropertiesFile file) throws ConfigException {
+    static ClusterSettings readFrom(PropertiesFile file) throws ConfigException {
         try {
             return new ClusterSettings(
                     file.getValue(METADATA_SERVERS, Integer::parseInt),
@@ -143,7 +142,7 @@ public record ClusterSettings(
                     file.getValue(GATEWAYS, Integer::parseInt),
                     file.getValue(TLS, ClusterSettings::parseBoolean));
         } catch (IllegalArgumentException error) {
-            throw new ConfigException(path + ": " + error.getMessage());
+            throw file.createError(error);
         }
     }
 

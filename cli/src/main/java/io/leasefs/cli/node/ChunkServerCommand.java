@@ -5,6 +5,7 @@ import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.monitoring.ChunkServerMonitor;
 import io.leasefs.protocol.config.MonitoringAddress;
+import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
@@ -16,21 +17,25 @@ import picocli.CommandLine.Command;
 public final class ChunkServerCommand extends StorageNodeCommand {
     @Override
     void formatStorage(Path configFile) throws IOException {
-        ChunkServerNode.formatStorage(NodeConfigFiles.loadChunkServerConfig(configFile));
+        ChunkServerNode.formatStorage(NodeConfigFiles.readChunkServerConfig(loadProperties(configFile)));
     }
 
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
-        ChunkServerConfig config = NodeConfigFiles.loadChunkServerConfig(configFile);
-        ChunkServerSettings settings = NodeConfigFiles.loadChunkServerSettings(configFile);
-        ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.CHUNK_SERVER);
-        Optional<String> monitoringAddress =
-                MonitoringAddress.loadAddress(configFile, NodeConfigFiles.CHUNK_SERVER_KEYS);
+        PropertiesFile file = loadProperties(configFile);
+        ChunkServerConfig config = NodeConfigFiles.readChunkServerConfig(file);
+        ChunkServerSettings settings = NodeConfigFiles.readChunkServerSettings(file);
+        ListenerConfig listener = ListenerConfig.readFrom(file, NodeRole.CHUNK_SERVER, config.address());
+        Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
         ChunkServerNode node = ChunkServerNode.start(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
         return startMonitoring(node, monitoringAddress, listener.credentials(), new ChunkServerMonitor(node));
+    }
+
+    private static PropertiesFile loadProperties(Path configFile) throws IOException {
+        return PropertiesFile.load(configFile, NodeConfigFiles.CHUNK_SERVER_KEYS);
     }
 }

@@ -5,6 +5,7 @@ import io.leasefs.gateway.GatewayConfig;
 import io.leasefs.gateway.GatewayNode;
 import io.leasefs.monitoring.GatewayMonitor;
 import io.leasefs.protocol.config.MonitoringAddress;
+import io.leasefs.protocol.config.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,8 +16,9 @@ public final class GatewayCommand extends NodeCommand {
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ClassPreloader.startPreloading(LeaseFsClient.class);
-        GatewayConfig config = GatewayConfig.load(configFile);
-        Optional<String> monitoringAddress = MonitoringAddress.loadAddress(configFile, GatewayConfig.KNOWN_KEYS);
+        PropertiesFile file = PropertiesFile.load(configFile, GatewayConfig.KNOWN_KEYS);
+        GatewayConfig config = GatewayConfig.readFrom(file);
+        Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         GatewayNode node = GatewayNode.start(config);
         return startMonitoring(node, monitoringAddress, config.credentials(), new GatewayMonitor(node));
     }

@@ -4,6 +4,7 @@ import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.MetadataNodeConfig;
 import io.leasefs.monitoring.MetadataMonitor;
 import io.leasefs.protocol.config.MonitoringAddress;
+import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
@@ -20,10 +21,10 @@ public final class MetadataServerCommand extends StorageNodeCommand {
 
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
-        MetadataNodeConfig config = NodeConfigFiles.loadMetadataServerConfig(configFile);
-        ListenerConfig listener = NodeConfigFiles.loadListenerConfig(configFile, NodeRole.METADATA_SERVER);
-        Optional<String> monitoringAddress =
-                MonitoringAddress.loadAddress(configFile, NodeConfigFiles.METADATA_SERVER_KEYS);
+        PropertiesFile file = PropertiesFile.load(configFile, NodeConfigFiles.METADATA_SERVER_KEYS);
+        MetadataNodeConfig config = NodeConfigFiles.readMetadataServerConfig(file);
+        ListenerConfig listener = ListenerConfig.readFrom(file, NodeRole.METADATA_SERVER, config.address());
+        Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         if (shouldFormat) {
             MetadataNode.formatStorage(config);
         }

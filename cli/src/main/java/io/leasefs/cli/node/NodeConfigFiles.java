@@ -14,7 +14,6 @@ import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
-import io.leasefs.protocol.security.NodeRole;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -73,7 +72,10 @@ public final class NodeConfigFiles {
     private NodeConfigFiles() {}
 
     public static MetadataNodeConfig loadMetadataServerConfig(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(path, METADATA_SERVER_KEYS);
+        return readMetadataServerConfig(PropertiesFile.load(path, METADATA_SERVER_KEYS));
+    }
+
+    public static MetadataNodeConfig readMetadataServerConfig(PropertiesFile file) throws ConfigException {
         String address = file.getAddress(ADDRESS);
         List<String> memberAddresses = file.getAddresses(METADATA_ADDRESSES);
         if (!memberAddresses.contains(address)) {
@@ -84,18 +86,17 @@ public final class NodeConfigFiles {
                     file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
                     address,
                     memberAddresses,
-                    file.getValue(DATA_DIRECTORY, text -> resolveDirectory(path, text)),
+                    file.getValue(DATA_DIRECTORY, text -> resolveDirectory(file.getPath(), text)),
                     readMetadataSettings(file),
                     file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES));
         } catch (IllegalArgumentException error) {
-            throw new ConfigException(path + ": " + error.getMessage());
+            throw file.createError(error);
         }
     }
 
-    public static ChunkServerConfig loadChunkServerConfig(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(path, CHUNK_SERVER_KEYS);
+    public static ChunkServerConfig readChunkServerConfig(PropertiesFile file) throws ConfigException {
         String name = file.getValue(NAME, NodeConfigFiles::validateIdentifier);
-        List<Path> dataDirectories = file.getList(DATA_DIRECTORIES, text -> resolveDirectory(path, text));
+        List<Path> dataDirectories = file.getList(DATA_DIRECTORIES, text -> resolveDirectory(file.getPath(), text));
         if (Set.copyOf(dataDirectories).size() < dataDirectories.size()) {
             throw file.createError(DATA_DIRECTORIES, "lists a directory more than once");
         }
@@ -109,14 +110,7 @@ public final class NodeConfigFiles {
                 file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
     }
 
-    public static ListenerConfig loadListenerConfig(Path path, NodeRole role) throws ConfigException {
-        PropertiesFile file =
-                PropertiesFile.load(path, role == NodeRole.METADATA_SERVER ? METADATA_SERVER_KEYS : CHUNK_SERVER_KEYS);
-        return ListenerConfig.readFrom(file, role, file.getAddress(ADDRESS));
-    }
-
-    public static ChunkServerSettings loadChunkServerSettings(Path path) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(path, CHUNK_SERVER_KEYS);
+    public static ChunkServerSettings readChunkServerSettings(PropertiesFile file) throws ConfigException {
         ChunkServerSettings defaults = ChunkServerSettings.DEFAULT;
         try {
             return new ChunkServerSettings(
@@ -127,7 +121,7 @@ public final class NodeConfigFiles {
                     defaults.maxSegmentBytes(),
                     defaults.sliceReplicaCount());
         } catch (IllegalArgumentException error) {
-            throw new ConfigException(path + ": " + error.getMessage());
+            throw file.createError(error);
         }
     }
 

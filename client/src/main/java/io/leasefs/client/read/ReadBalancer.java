@@ -39,10 +39,12 @@ public final class ReadBalancer {
         if (callerBytes < MIN_IMBALANCE_BYTES) {
             return callerLoop;
         }
-        ClientLoop idlestLoop = Collections.min(
+        ClientLoop leastLoadedLoop = Collections.min(
                 pendingBytesByLoop.keySet(),
                 Comparator.comparingLong(loop -> getPendingBytes(loop).get()));
-        return callerBytes - getPendingBytes(idlestLoop).get() >= MIN_IMBALANCE_BYTES ? idlestLoop : callerLoop;
+        return callerBytes - getPendingBytes(leastLoadedLoop).get() >= MIN_IMBALANCE_BYTES
+                ? leastLoadedLoop
+                : callerLoop;
     }
 
     private AtomicLong getPendingBytes(ClientLoop loop) {

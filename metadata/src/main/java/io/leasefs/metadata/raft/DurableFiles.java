@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.leasefs.protocol.Crc32c;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
@@ -64,7 +64,7 @@ public final class DurableFiles {
     /** Replaces {@code file} with the CRC32C of {@code payload}, followed by {@code payload}. */
     static void writeChecksummedFile(Path file, byte[] payload) throws IOException {
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + payload.length);
-        content.putInt(computeChecksum(ByteBuffer.wrap(payload))).put(payload);
+        content.putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload))).put(payload);
         replaceFile(file, content.array());
     }
 
@@ -75,16 +75,9 @@ public final class DurableFiles {
         }
         byte[] content = Files.readAllBytes(file);
         ByteBuffer buffer = ByteBuffer.wrap(content);
-        if (buffer.getInt() != computeChecksum(buffer)) {
+        if (buffer.getInt() != Crc32c.computeChecksum(buffer)) {
             throw new IOException("%s fails its checksum".formatted(file));
         }
         return Arrays.copyOfRange(content, Integer.BYTES, content.length);
-    }
-
-    /** Returns the CRC32C of the remaining bytes of {@code buffer}, and consumes them. */
-    static int computeChecksum(ByteBuffer buffer) {
-        var checksum = new CRC32C();
-        checksum.update(buffer);
-        return (int) checksum.getValue();
     }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import io.leasefs.protocol.Crc32c;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
@@ -107,8 +108,8 @@ final class LogSegment implements Closeable {
         for (byte[] payload : payloads) {
             int headerOffset = records.position();
             records.putInt(payload.length)
-                    .putInt(DurableFiles.computeChecksum(records.slice(headerOffset, Integer.BYTES)))
-                    .putInt(DurableFiles.computeChecksum(ByteBuffer.wrap(payload)))
+                    .putInt(Crc32c.computeChecksum(records.slice(headerOffset, Integer.BYTES)))
+                    .putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload)))
                     .put(payload)
                     .put(TERMINATOR);
             endOffsets.add(Math.addExact(startOffset, records.position()));
@@ -195,7 +196,7 @@ final class LogSegment implements Closeable {
         int length = buffer.getInt(offset);
         if (length < 0
                 || buffer.getInt(offset + Integer.BYTES)
-                        != DurableFiles.computeChecksum(buffer.slice(offset, Integer.BYTES))) {
+                        != Crc32c.computeChecksum(buffer.slice(offset, Integer.BYTES))) {
             throw createDamageException(index);
         }
         return length;
@@ -209,7 +210,7 @@ final class LogSegment implements Closeable {
         }
         byte[] payload = Arrays.copyOfRange(content, payloadOffset, payloadOffset + length);
         int expectedChecksum = ByteBuffer.wrap(content).getInt(payloadOffset - Integer.BYTES);
-        if (expectedChecksum != DurableFiles.computeChecksum(ByteBuffer.wrap(payload))) {
+        if (expectedChecksum != Crc32c.computeChecksum(ByteBuffer.wrap(payload))) {
             throw createDamageException(index);
         }
         LogEntry entry;

@@ -22,6 +22,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
+import io.leasefs.protocol.Crc32c;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -63,7 +64,7 @@ final class MemberMessages {
         return MemberMessage.newBuilder()
                 .setTypeName(message.getDescriptorForType().getFullName())
                 .setBody(UnsafeByteOperations.unsafeWrap(body))
-                .setBodyCrc32C(DurableFiles.computeChecksum(ByteBuffer.wrap(body)))
+                .setBodyCrc32C(Crc32c.computeChecksum(ByteBuffer.wrap(body)))
                 .build();
     }
 
@@ -72,7 +73,7 @@ final class MemberMessages {
         if (prototype == null) {
             throw new IOException("unknown member message type");
         }
-        if (DurableFiles.computeChecksum(message.getBody().asReadOnlyByteBuffer()) != message.getBodyCrc32C()) {
+        if (Crc32c.computeChecksum(message.getBody().asReadOnlyByteBuffer()) != message.getBodyCrc32C()) {
             throw new IOException(message.getTypeName() + " fails its checksum");
         }
         return prototype.getParserForType().parseFrom(message.getBody());

@@ -85,12 +85,12 @@ class ImageLifecycleTest {
             member.stateMachine.writesBadImages = true;
             group.commitEntriesUntil(
                     "the image fails", () -> member.findAlert("image_failed").isPresent());
-            Path goodImage = member.findImage().orElseThrow();
+            Path intactImage = member.findImage().orElseThrow();
             int imageCount = member.stateMachine.startedImageCount.get();
             waitUntil("the image is retried", () -> member.stateMachine.startedImageCount.get() > imageCount);
             member.stop();
 
-            assertThat(member.findImage()).contains(goodImage);
+            assertThat(member.findImage()).contains(intactImage);
             member.start();
             group.assertAcknowledgedEntriesEverywhere();
         }

@@ -1,7 +1,5 @@
 package io.leasefs.protocol.config;
 
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 
 /** The optional setting by which every type of node serves metrics and health checks. */
@@ -10,8 +8,7 @@ public final class MonitoringAddress {
 
     private MonitoringAddress() {}
 
-    public static Optional<String> loadAddress(Path configFile, List<String> knownKeys) throws ConfigException {
-        PropertiesFile file = PropertiesFile.load(configFile, knownKeys);
+    public static Optional<String> readFrom(PropertiesFile file) throws ConfigException {
         return file.hasKey(KEY) ? Optional.of(file.getAddress(KEY)) : Optional.empty();
     }
 }

@@ -63,6 +63,10 @@ public final class PropertiesFile {
         return file;
     }
 
+    public Path getPath() {
+        return path;
+    }
+
     public boolean hasKey(String key) {
         return values.containsKey(key);
     }
@@ -141,6 +145,11 @@ public final class PropertiesFile {
     /** Returns an exception with the message "FILE: setting KEY {@code problem}". */
     public ConfigException createError(String key, String problem) {
         return new ConfigException("%s: setting \"%s\" %s".formatted(path, key, problem));
+    }
+
+    /** Returns an exception that names this file, for a value that a settings constructor rejected. */
+    public ConfigException createError(IllegalArgumentException rejection) {
+        return new ConfigException(path + ": " + rejection.getMessage());
     }
 
     private static int parseInteger(String text) {

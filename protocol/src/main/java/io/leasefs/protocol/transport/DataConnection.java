@@ -131,8 +131,8 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
     private void writePayload(ByteBuf payload) {
         if (hasTls && reservation != null) {
-            // A server charges a response to its memory budget until the payload is released, so that must wait for the
-            // ciphertext.
+            // A server charges a response to its memory budget until the payload is released, so the release
+            // must wait until the ciphertext is sent.
             payload.retain();
             channel.write(payload.retainedSlice()).addListener(write -> payload.release());
             return;

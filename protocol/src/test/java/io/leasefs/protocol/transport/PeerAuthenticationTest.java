@@ -49,15 +49,15 @@ final class PeerAuthenticationTest {
     @EnumSource(Plane.class)
     void clientSendsNothingToServerWithoutValidCertificateOfItsRole(Plane plane) throws Exception {
         NodeRole role = TestAuthority.getServerRole(plane);
-        var impostors = new ArrayList<>(List.of(
+        var untrustedServers = new ArrayList<>(List.of(
                 TestAuthority.OTHER.createNode(role),
                 CLUSTER.createNode(role, Instant.now().minusSeconds(60)),
                 LOOPBACK_NODE));
         for (NodeRole otherRole : EnumSet.complementOf(EnumSet.of(role))) {
-            impostors.add(CLUSTER.createNode(otherRole));
+            untrustedServers.add(CLUSTER.createNode(otherRole));
         }
-        for (TransportSecurity impostor : impostors) {
-            try (var fixture = new LoopbackFixture(plane, impostor, CLUSTER.createClient(), NO_TIMEOUT_MILLIS)) {
+        for (TransportSecurity untrustedServer : untrustedServers) {
+            try (var fixture = new LoopbackFixture(plane, untrustedServer, CLUSTER.createClient(), NO_TIMEOUT_MILLIS)) {
                 Endpoint client = fixture.connectClient();
                 client.sendMessage(SMALL_MESSAGE);
 

@@ -156,7 +156,7 @@ final class FaultInjector {
                 yield damageDisk(kind, server, scheduler.drawElement(server.getDisks()));
             }
             case ELECTION, LOG_ISOLATION, APPLY_STALL, PROPOSAL_LOSS, LOG_FULL, LOG_ROLLBACK ->
-                disturbLog(kind, (SimulatedMetadataServer) node, duration);
+                startLogFault(kind, (SimulatedMetadataServer) node, duration);
         };
     }
 
@@ -215,7 +215,7 @@ final class FaultInjector {
         }
     }
 
-    private Runnable disturbLog(FaultKind kind, SimulatedMetadataServer server, Duration duration) {
+    private Runnable startLogFault(FaultKind kind, SimulatedMetadataServer server, Duration duration) {
         SimulatedLogMember member = server.getLogMember();
         return switch (kind) {
             case LOG_ISOLATION -> {

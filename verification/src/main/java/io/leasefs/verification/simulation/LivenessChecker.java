@@ -66,7 +66,7 @@ final class LivenessChecker {
                         .filter(_ ->
                                 cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() != 0));
         waitUntilAbsent("replication", inspector::findDeviation);
-        checkMembersAgree();
+        cluster.checkMembersAgree();
         workload.getNamespaceChecker().checkLateEffects();
         checkBuffersReleased();
     }
@@ -145,13 +145,6 @@ final class LivenessChecker {
                 }
             }
         });
-    }
-
-    private void checkMembersAgree() {
-        SimulatedLogGroup logGroup = cluster.getLogGroup();
-        cluster.waitUntil(() -> logGroup.getMembers().stream()
-                .allMatch(member -> member.getAppliedIndex() == logGroup.getCommitIndex()));
-        logGroup.checkMembersAgree();
     }
 
     private void checkBuffersReleased() {

@@ -217,6 +217,13 @@ public final class SimulatedCluster {
         return future.resultNow();
     }
 
+    /** Waits until every metadata server has applied the whole log, and compares their images. */
+    public void checkMembersAgree() {
+        waitUntil(() -> logGroup.getMembers().stream()
+                .allMatch(member -> member.getAppliedIndex() == logGroup.getCommitIndex()));
+        logGroup.checkMembersAgree();
+    }
+
     /** Returns the state after the last committed edit. */
     public MetadataState getCommittedState() {
         return history.getState();

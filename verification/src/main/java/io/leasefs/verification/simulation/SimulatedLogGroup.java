@@ -112,7 +112,7 @@ public final class SimulatedLogGroup {
     }
 
     /** Checks that all members that have applied the whole log have the same state. */
-    public void checkMembersAgree() {
+    void checkMembersAgree() {
         members.forEach(SimulatedLogMember::writeImageIfCurrent);
     }
 

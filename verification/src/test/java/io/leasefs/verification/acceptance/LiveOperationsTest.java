@@ -62,10 +62,7 @@ class LiveOperationsTest {
             setMetadataAddresses(server.getConfigFile(), metadataServers.subList(0, 1));
         }
         setMetadataAddresses(nodes.getClientConfigFile(), metadataServers.subList(0, 1));
-        cluster = new TestCluster(
-                nodes,
-                TestCluster.connectClient(nodes),
-                new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile()));
+        cluster = TestCluster.connectTo(nodes);
         nodes.startNodes(metadataServers.subList(0, 3));
         nodes.startNodes(chunkServers.subList(0, 4));
         for (int index = 0; index < CLOSED_FILE_COUNT; index++) {

@@ -28,7 +28,11 @@ public record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunne
             .withChunkSizeBytes(1 << 20);
 
     public static TestCluster startCluster(ClusterSettings settings) throws IOException {
-        LocalCluster nodes = LocalCluster.startTemporary(settings);
+        return connectTo(LocalCluster.startTemporary(settings));
+    }
+
+    /** Takes ownership of {@code nodes}, which need not be running. */
+    public static TestCluster connectTo(LocalCluster nodes) throws IOException {
         return new TestCluster(
                 nodes, connectClient(nodes), new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile()));
     }

@@ -6,7 +6,6 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.wire.RetentionStatus;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.protocol.wire.TrashEntryStatus;
-import io.leasefs.verification.acceptance.CommandRunner;
 import io.leasefs.verification.acceptance.SeededContent;
 import io.leasefs.verification.acceptance.TestCluster;
 import java.io.IOException;
@@ -24,10 +23,7 @@ record StoredCluster(TestCluster cluster) implements AutoCloseable {
     static final String OPEN_FILE_DIRECTORY = "/open/";
 
     static StoredCluster connectCluster(LocalCluster nodes) throws IOException {
-        return new StoredCluster(new TestCluster(
-                nodes,
-                TestCluster.connectClient(nodes),
-                new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile())));
+        return new StoredCluster(TestCluster.connectTo(nodes));
     }
 
     static StoredCluster extractArchive(Path archiveFile, Path directory) throws IOException {

@@ -8,6 +8,7 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.config.ConfigException;
+import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.VerifiedPackets;
 import io.netty.buffer.ByteBuf;
@@ -131,8 +132,10 @@ final class ValueFuzzer {
                         NodeConfigFiles.METADATA_SERVER_KEYS),
                 new SettingsFile(
                         path -> List.of(
-                                NodeConfigFiles.loadChunkServerConfig(path),
-                                NodeConfigFiles.loadChunkServerSettings(path)),
+                                NodeConfigFiles.readChunkServerConfig(
+                                        PropertiesFile.load(path, NodeConfigFiles.CHUNK_SERVER_KEYS)),
+                                NodeConfigFiles.readChunkServerSettings(
+                                        PropertiesFile.load(path, NodeConfigFiles.CHUNK_SERVER_KEYS))),
                         Map.of("address", "host:1", "name", "chunk", "data.directories", "data"),
                         NodeConfigFiles.CHUNK_SERVER_KEYS));
     }

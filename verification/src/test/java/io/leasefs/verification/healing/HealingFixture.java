@@ -11,7 +11,6 @@ import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.verification.acceptance.CommandResult;
-import io.leasefs.verification.acceptance.CommandRunner;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.acceptance.SeededContent;
 import io.leasefs.verification.acceptance.TestCluster;
@@ -39,11 +38,8 @@ final class HealingFixture implements AutoCloseable {
 
     /** Writes the settings files, and starts no node. */
     HealingFixture(ClusterSettings settings) throws IOException {
-        nodes = LocalCluster.createTemporary(Path.of(System.getProperty("java.io.tmpdir")), settings);
-        cluster = new TestCluster(
-                nodes,
-                TestCluster.connectClient(nodes),
-                new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile()));
+        nodes = LocalCluster.createTemporary(LocalCluster.TEMPORARY_DIRECTORY, settings);
+        cluster = TestCluster.connectTo(nodes);
     }
 
     static void addSetting(List<LocalNode> servers, String line) throws IOException {

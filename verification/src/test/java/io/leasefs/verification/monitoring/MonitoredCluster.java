@@ -19,7 +19,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import javax.net.ssl.SNIHostName;
@@ -33,7 +32,7 @@ final class MonitoredCluster implements AutoCloseable {
     private final HttpClient httpClient;
 
     MonitoredCluster(ClusterSettings settings) throws IOException {
-        nodes = LocalCluster.createTemporary(Path.of(System.getProperty("java.io.tmpdir")), settings);
+        nodes = LocalCluster.createTemporary(LocalCluster.TEMPORARY_DIRECTORY, settings);
         for (LocalNode node : nodes.getNodes()) {
             Files.writeString(
                     node.getConfigFile(),

@@ -52,7 +52,7 @@ final class StatusPageTest {
             browser.waitForText("#view", "Complete.*3 of 3");
             browser.waitForText("#capacity", "iB free");
 
-            verifyHostilePaths(cluster, browser);
+            verifyPathsWithMarkup(cluster, browser);
             verifyFlushAge(cluster, browser);
             assertThat(browser.drainConsole()).isEmpty();
 
@@ -125,7 +125,7 @@ final class StatusPageTest {
         assertThat(browser.getTexts("#chunk-servers td:nth-child(2)")).containsExactly("silent", "silent");
     }
 
-    private static void verifyHostilePaths(MonitoredCluster cluster, Browser browser) throws Exception {
+    private static void verifyPathsWithMarkup(MonitoredCluster cluster, Browser browser) throws Exception {
         try (Closer outputs = Closer.create()) {
             for (String path : HOSTILE_PATHS) {
                 outputs.register(cluster.createFile(path));

@@ -98,14 +98,15 @@ final class AccessControlTest extends ScenarioFixture {
 
     @Test
     void refusesEveryRouteToFileOfAnotherToken() throws IOException {
-        Recording victim = createRecording(OTHER_PATH);
-        victim.flushBytes(1000);
+        Recording otherRecording = createRecording(OTHER_PATH);
+        otherRecording.flushBytes(1000);
         Token token = createToken("camera", "/cameras/1", READ, WRITE);
         writeFile(OWN_PATH, 10);
         long ownSessionId = sendRequest(token, "open_session {}").getSession().getSessionId();
-        long otherSessionId = victim.getFile().lease().sessionId();
-        String file = "file_id: " + victim.getFileId();
-        String lease = "{ %s epoch: %d }".formatted(file, victim.getFile().epoch());
+        long otherSessionId = otherRecording.getFile().lease().sessionId();
+        String file = "file_id: " + otherRecording.getFileId();
+        String lease =
+                "{ %s epoch: %d }".formatted(file, otherRecording.getFile().epoch());
         var requests = new ArrayList<>(List.of(
                 "stat_path: OTHER",
                 "list { path: '/cameras' }",
@@ -159,8 +160,8 @@ final class AccessControlTest extends ScenarioFixture {
                         .doesNotContain("secret-name");
             }
         }
-        victim.flushBytes(2 * CHUNK_BYTES);
-        victim.closeFile();
+        otherRecording.flushBytes(2 * CHUNK_BYTES);
+        otherRecording.closeFile();
     }
 
     @Test

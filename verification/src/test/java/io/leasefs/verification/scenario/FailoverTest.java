@@ -168,7 +168,8 @@ class FailoverTest extends ScenarioFixture {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(metadataServerCount, 6));
         Recording recording = startRecording(3 * CHUNK_BYTES);
         List<Envelope> repairs = recordRepairCommands();
-        List<MetadataResponse> verdicts = recordEdits(edit -> edit.hasDeclareDeadStorageId() || edit.hasEndSessionId());
+        List<MetadataResponse> timeoutEdits =
+                recordEdits(edit -> edit.hasDeclareDeadStorageId() || edit.hasEndSessionId());
         SimulatedMetadataServer leader = cluster.waitForLeader();
 
         leader.pauseProcess();
@@ -179,7 +180,7 @@ class FailoverTest extends ScenarioFixture {
         heldReports.removeRule();
         runForSeconds(15);
 
-        assertThat(verdicts).isEmpty();
+        assertThat(timeoutEdits).isEmpty();
         assertThat(repairs).isEmpty();
         recording.flushBytes(1000);
     }
@@ -190,7 +191,7 @@ class FailoverTest extends ScenarioFixture {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 10).withLayout(1, 5));
         writeFile(PATH, 20 * CHUNK_BYTES);
         List<Envelope> repairs = recordRepairCommands();
-        List<MetadataResponse> verdicts = recordEdits(Edit::hasDeclareDeadStorageId);
+        List<MetadataResponse> timeoutEdits = recordEdits(Edit::hasDeclareDeadStorageId);
 
         for (int round = 0; round < 2; round++) {
             cluster.getChunkServers().stream()
@@ -204,7 +205,7 @@ class FailoverTest extends ScenarioFixture {
             runForSeconds(10);
         }
 
-        assertThat(verdicts).isEmpty();
+        assertThat(timeoutEdits).isEmpty();
         assertThat(repairs).isEmpty();
     }
 
@@ -215,7 +216,7 @@ class FailoverTest extends ScenarioFixture {
         Recording recording = startRecording(1000);
         SimulatedMetadataServer follower = getFollower();
         var connection = new DirectConnection(cluster, follower);
-        List<MetadataResponse> verdicts = recordEdits(Edit::hasDeclareDeadStorageId);
+        List<MetadataResponse> timeoutEdits = recordEdits(Edit::hasDeclareDeadStorageId);
         long deadlineNanos =
                 cluster.getScheduler().getNanoTime() + Duration.ofSeconds(30).toNanos();
         // Clients find the new leader while its view is incomplete, so that they are connected during the search.
@@ -239,7 +240,7 @@ class FailoverTest extends ScenarioFixture {
         }
 
         assertThat(progressCounts).hasSizeGreaterThan(10);
-        assertThat(verdicts).isEmpty();
+        assertThat(timeoutEdits).isEmpty();
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently("/archive", true));
     }
 

@@ -11,7 +11,6 @@ import io.leasefs.verification.simulation.SimulatedChunkServer;
 import io.leasefs.verification.simulation.SimulatedClient;
 import io.leasefs.verification.simulation.SimulatedCluster;
 import io.leasefs.verification.simulation.SimulatedDisk;
-import io.leasefs.verification.simulation.SimulatedLogGroup;
 import io.leasefs.verification.simulation.SimulatedLogMember;
 import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
@@ -59,10 +58,7 @@ final class GuaranteeChecker {
         }
         checkReplicas();
 
-        SimulatedLogGroup logGroup = cluster.getLogGroup();
-        cluster.waitUntil(() -> logGroup.getMembers().stream()
-                .allMatch(member -> member.getAppliedIndex() == logGroup.getCommitIndex()));
-        logGroup.checkMembersAgree();
+        cluster.checkMembersAgree();
     }
 
     /** A grant must follow the close or recovery of the previous lease, unless it is the result of a retry. */

@@ -4,9 +4,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.wire.BatchTable;
+import io.leasefs.protocol.Crc32c;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,12 +70,11 @@ record BatchFormat(long salt) {
     }
 
     private int computeChecksum(long address, ByteBuffer header) {
-        var checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(salt)
-                .putLong(address)
-                .flip());
-        checksum.update(header.slice(Integer.BYTES, header.limit() - Integer.BYTES));
-        return (int) checksum.getValue();
+        return Crc32c.computeChecksum(
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(salt)
+                        .putLong(address)
+                        .flip(),
+                header.slice(Integer.BYTES, header.limit() - Integer.BYTES));
     }
 }

@@ -3,10 +3,10 @@ package io.leasefs.chunkserver.store.packet;
 import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.wire.Progress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /** Encodes the index at the end of a sealed replica file. The layout is in docs/formats/chunk-server-directory.md. */
 public final class IndexFooter {
@@ -30,7 +30,7 @@ public final class IndexFooter {
         footer.putLong(chunkId.fileId()).putInt(chunkId.chunkIndex()).putLong(version);
         footer.putLong(index.extent().getStartOffset()).putLong(index.extent().getEndOffset());
         footer.putInt(index.entryCount()).putInt(FORMAT_VERSION);
-        return footer.putInt(computeChecksum(footer.duplicate().flip())).flip();
+        return footer.putInt(Crc32c.computeChecksum(footer.duplicate().flip())).flip();
     }
 
     /** Reads and validates the footer. Every failure is a {@link DamagedReplicaException}. */
@@ -62,7 +62,8 @@ public final class IndexFooter {
         checkFooter(entryCount > 0, "is truncated");
         int checksumIndex = footer.limit() - Integer.BYTES;
         checkFooter(
-                footer.getInt(checksumIndex) == computeChecksum(footer.slice(0, checksumIndex)), "fails its CRC32C");
+                footer.getInt(checksumIndex) == Crc32c.computeChecksum(footer.slice(0, checksumIndex)),
+                "fails its CRC32C");
         checkFooter(footer.getInt(checksumIndex - Integer.BYTES) == FORMAT_VERSION, "has an unknown format version");
         long[] offsets = new long[entryCount];
         long[] positions = new long[entryCount];
@@ -93,12 +94,6 @@ public final class IndexFooter {
         ByteBuffer tail = ByteBuffer.allocate(tailBytes);
         file.readBytes(tail, fileBytes - tailBytes);
         return tail.clear();
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 
     private static void checkFooter(boolean isValid, String problem) throws IOException {
