@@ -92,11 +92,16 @@ final class ControlPlane implements AutoCloseable {
         var credentials = tlsContext == null
                 ? InsecureServerCredentials.create()
                 : NettySslContextServerCredentials.create(tlsContext);
-        EventLoopGroup ioGroup = getIoGroup(
+        EventLoopGroup peerGroup = getPeerGroup();
+        EventLoopGroup ioGroup = ioGroupsByName.computeIfAbsent(
                 "leasefs-control",
-                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+                name -> PeerSocketRouter.createWorkerGroup(
+                        Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                        new DefaultThreadFactory(name, true),
+                        peerGroup));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
-                .channelFactory(unauthenticatedSockets::createServerChannel)
+                .channelFactory(() -> PeerSocketRouter.classifySockets(unauthenticatedSockets.createServerChannel()))
+                // A thread that also performs handshakes accepts sockets no faster than they are served.
                 .bossEventLoopGroup(ioGroup)
                 .workerEventLoopGroup(ioGroup)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -139,9 +144,10 @@ final class ControlPlane implements AutoCloseable {
         return channels.size();
     }
 
-    /** Shared channels have their own thread, so that thousands of accepted sockets do not delay them. */
+    /** Shared channels have their own thread at both ends, so that thousands of accepted sockets do not delay them. */
     ManagedChannel createSharedChannel(String address) {
-        NettyChannelBuilder builder = createChannelBuilder(address, getIoGroup("leasefs-peer", 1))
+        NettyChannelBuilder builder = createChannelBuilder(address, getPeerGroup())
+                .channelFactory(() -> PeerSocketRouter.markAsPeer(security.createClientChannel()))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveWithoutCalls(true);
@@ -200,10 +206,10 @@ final class ControlPlane implements AutoCloseable {
                         PeerAuthenticator.createClientInterceptor(security));
     }
 
-    private synchronized EventLoopGroup getIoGroup(String name, int threadCount) {
+    private synchronized EventLoopGroup getPeerGroup() {
         return ioGroupsByName.computeIfAbsent(
-                name,
-                key -> new MultiThreadIoEventLoopGroup(
-                        threadCount, new DefaultThreadFactory(name, true), Sockets.createIoFactory()));
+                "leasefs-peer",
+                name -> new MultiThreadIoEventLoopGroup(
+                        1, new DefaultThreadFactory(name, true), Sockets.createIoFactory()));
     }
 }

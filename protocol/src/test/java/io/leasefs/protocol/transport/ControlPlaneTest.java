@@ -19,8 +19,12 @@ import io.leasefs.protocol.transport.LoopbackFixture.Endpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ControlPlaneTest {
     private static final byte[] REQUEST = {1, 2, 3};
@@ -61,6 +65,37 @@ final class ControlPlaneTest {
             }
             network.bindControlPlane(address, ECHO_SERVICES);
             assertThat(callEcho(channel)).isEqualTo(REQUEST);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesPeersWhileAClientBlocksItsIoThread(boolean hasTls) throws Exception {
+        var ioThreadPermits = new Semaphore(0);
+        try (var fixture = new LoopbackFixture(Plane.CONTROL, hasTls);
+                var network = new SocketNetwork(CLUSTER_ID, fixture.serverSecurity)) {
+            network.listen(
+                    fixture.protocol,
+                    () -> {
+                        ioThreadPermits.acquireUninterruptibly();
+                        return fixture.serverLoop;
+                    },
+                    connection -> new Endpoint(fixture.serverLoop));
+            String address = LoopbackFixture.bindFreePort(target -> network.bindControlPlane(target, ECHO_SERVICES));
+            // More sockets than I/O threads, so that one would share its thread with any client.
+            List<ManagedChannel> channels = Stream.generate(() -> network.createControlChannel(address))
+                    .limit(8)
+                    .toList();
+            channels.forEach(ControlPlaneTest::callEcho);
+            try {
+                fixture.connectClient(fixture.clientNetwork, fixture.protocol, address);
+                LoopbackFixture.waitUntil(ioThreadPermits::hasQueuedThreads);
+
+                assertThat(channels)
+                        .allSatisfy(channel -> assertThat(callEcho(channel)).isEqualTo(REQUEST));
+            } finally {
+                ioThreadPermits.release();
+            }
         }
     }
 
