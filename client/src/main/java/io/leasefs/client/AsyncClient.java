@@ -8,7 +8,6 @@ import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReadBalancer;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.client.runtime.ClientLoop;
-import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
@@ -16,7 +15,6 @@ import io.leasefs.client.write.WriterGroup;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.Permission;
@@ -25,14 +23,11 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
-import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.EmptyTrash;
 import io.leasefs.protocol.wire.EmptyTrashResult;
 import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.InodeStatus;
-import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.ListTrash;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -48,7 +43,6 @@ import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -66,8 +60,6 @@ import org.jspecify.annotations.Nullable;
  * {@link LeaseFsClient} describes the operations.
  */
 public final class AsyncClient {
-    /** How long a listing waits for the visible length of an open file. */
-    private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
 
     private final ClientConfig config;
     private final List<ClientLoop> loops;
@@ -79,6 +71,7 @@ public final class AsyncClient {
     private final List<ReaderGroup> readerGroups;
     private final AtomicInteger writerCount;
     private final AtomicInteger readerCount;
+    private final StatusReader statusReader;
     private final boolean isView;
     private final AtomicBoolean isClosing = new AtomicBoolean();
     private final CompletableFuture<Void> closeResult = new CompletableFuture<>();
@@ -122,6 +115,7 @@ public final class AsyncClient {
                 config.token(),
                 config.operationTimeout(),
                 session -> writerGroups.forEach(WriterGroup::checkSessions));
+        this.statusReader = new StatusReader(metadata, this::pickReaderGroup, config.operationTimeout());
         this.writeBudget = new MemoryBudget(config.clientBufferBytes());
         this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
         var writeSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
@@ -152,6 +146,7 @@ public final class AsyncClient {
         this.metadata = parent.metadata.withToken(token);
         this.loops = parent.loops;
         this.metadataLoop = parent.metadataLoop;
+        this.statusReader = new StatusReader(metadata, this::pickReaderGroup, config.operationTimeout());
         this.writeBudget = parent.writeBudget;
         this.readAheadBudget = parent.readAheadBudget;
         this.writerGroups = parent.writerGroups;
@@ -193,13 +188,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<FileStatus> getStatus(String path) {
-        return callWithPath(
-                path,
-                validPath -> metadata.callLeader(MetadataRequest.newBuilder().setStatPath(validPath))
-                        .thenApply(MetadataResponse::getStatus)
-                        .thenCompose(inode -> inode.getIsOpen()
-                                ? resolveOpenFile(validPath, inode.getInodeId())
-                                : CompletableFuture.completedFuture(FileStatus.fromInode(validPath, inode, false))));
+        return callWithPath(path, statusReader::getStatus);
     }
 
     public CompletableFuture<ListingPage> listDirectoryPage(
@@ -207,17 +196,11 @@ public final class AsyncClient {
         checkArgument(maxEntryCount >= 0, "maxEntryCount %s is negative", maxEntryCount);
         return callWithPath(
                 path,
-                validPath -> metadata.callLeader(MetadataRequest.newBuilder()
-                                .setList(ListDirectory.newBuilder()
-                                        .setPath(validPath)
-                                        .setStartAfterName(startAfterName)
-                                        .setMaxEntryCount(maxEntryCount)
-                                        .setIncludeHealth(includeHealth)))
-                        .thenCompose(response -> resolveEntries(validPath, response.getListing())));
+                validPath -> statusReader.listDirectoryPage(validPath, startAfterName, maxEntryCount, includeHealth));
     }
 
     public CompletableFuture<List<FileStatus>> listDirectory(String path) {
-        return collectPages(path, "", new ArrayList<>());
+        return callWithPath(path, statusReader::listDirectory);
     }
 
     public CompletableFuture<Void> createDirectory(String path, boolean createParents) {
@@ -457,54 +440,6 @@ public final class AsyncClient {
                 path,
                 validPath -> metadata.applyEdit(EditRequest.newBuilder().setRecoverPath(validPath))
                         .thenApply(outcome -> outcome.result().getRecovery()));
-    }
-
-    /** If the file is deleted meanwhile, another may have replaced it atomically, so the path is looked up again. */
-    private CompletableFuture<FileStatus> resolveOpenFile(String path, long fileId) {
-        return pickReaderGroup()
-                .resolveStatus(fileId, config.operationTimeout())
-                .thenApply(inode -> FileStatus.fromInode(path, inode, false))
-                .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
-                        ? getStatus(path)
-                        : CompletableFuture.failedFuture(error));
-    }
-
-    private CompletableFuture<ListingPage> resolveEntries(String path, DirectoryPage page) {
-        String prefix = path.endsWith("/") ? path : path + "/";
-        List<CompletableFuture<FileStatus>> entries = page.getEntriesList().stream()
-                .map(inode -> resolveEntry(page.getIsDirectory() ? prefix + inode.getName() : path, inode))
-                .toList();
-        return CompletableFuture.allOf(entries.toArray(CompletableFuture[]::new))
-                .thenApply(ignored -> new ListingPage(
-                        entries.stream().map(CompletableFuture::join).toList(),
-                        page.getHasMore(),
-                        page.getIsDirectory()));
-    }
-
-    private CompletableFuture<FileStatus> resolveEntry(String path, InodeStatus inode) {
-        if (!inode.getIsOpen()) {
-            return CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false));
-        }
-        return pickReaderGroup()
-                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
-                .handle((resolved, error) -> error == null
-                        ? FileStatus.fromInode(
-                                path,
-                                resolved.toBuilder()
-                                        .setHealth(inode.getHealth())
-                                        .build(),
-                                false)
-                        : FileStatus.fromInode(path, inode, true));
-    }
-
-    private CompletableFuture<List<FileStatus>> collectPages(
-            String path, String startAfterName, List<FileStatus> entries) {
-        return listDirectoryPage(path, startAfterName, 0, false).thenCompose(page -> {
-            entries.addAll(page.entries());
-            return page.hasMore()
-                    ? collectPages(path, entries.get(entries.size() - 1).getName(), entries)
-                    : CompletableFuture.completedFuture(entries);
-        });
     }
 
     private CompletableFuture<List<TokenRecord>> collectTokens(String startAfterName, List<TokenRecord> tokens) {

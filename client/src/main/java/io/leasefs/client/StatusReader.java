@@ -1,0 +1,98 @@
+package io.leasefs.client;
+
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Reads statuses and listings. The leader knows only the logged length of an open file, so that file's chunk servers
+ * are asked for its visible length. Paths must be validated and normalized.
+ */
+record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups, Duration operationTimeout) {
+    /** How long a listing waits for the visible length of an open file. */
+    private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
+
+    CompletableFuture<FileStatus> getStatus(String path) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
+                .thenApply(MetadataResponse::getStatus)
+                .thenCompose(inode -> inode.getIsOpen()
+                        ? resolveOpenFile(path, inode.getInodeId())
+                        : CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false)));
+    }
+
+    CompletableFuture<ListingPage> listDirectoryPage(
+            String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
+        return metadata.callLeader(MetadataRequest.newBuilder()
+                        .setList(ListDirectory.newBuilder()
+                                .setPath(path)
+                                .setStartAfterName(startAfterName)
+                                .setMaxEntryCount(maxEntryCount)
+                                .setIncludeHealth(includeHealth)))
+                .thenCompose(response -> resolveEntries(path, response.getListing()));
+    }
+
+    CompletableFuture<List<FileStatus>> listDirectory(String path) {
+        return collectPages(path, "", new ArrayList<>());
+    }
+
+    /** If the file is deleted meanwhile, another may have replaced it atomically, so the path is looked up again. */
+    private CompletableFuture<FileStatus> resolveOpenFile(String path, long fileId) {
+        return readerGroups
+                .get()
+                .resolveStatus(fileId, operationTimeout)
+                .thenApply(inode -> FileStatus.fromInode(path, inode, false))
+                .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
+                        ? getStatus(path)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<ListingPage> resolveEntries(String path, DirectoryPage page) {
+        String prefix = path.endsWith("/") ? path : path + "/";
+        List<CompletableFuture<FileStatus>> entries = page.getEntriesList().stream()
+                .map(inode -> resolveEntry(page.getIsDirectory() ? prefix + inode.getName() : path, inode))
+                .toList();
+        return CompletableFuture.allOf(entries.toArray(CompletableFuture[]::new))
+                .thenApply(ignored -> new ListingPage(
+                        entries.stream().map(CompletableFuture::join).toList(),
+                        page.getHasMore(),
+                        page.getIsDirectory()));
+    }
+
+    private CompletableFuture<FileStatus> resolveEntry(String path, InodeStatus inode) {
+        if (!inode.getIsOpen()) {
+            return CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false));
+        }
+        return readerGroups
+                .get()
+                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
+                .handle((resolved, error) -> error == null
+                        ? FileStatus.fromInode(
+                                path,
+                                resolved.toBuilder()
+                                        .setHealth(inode.getHealth())
+                                        .build(),
+                                false)
+                        : FileStatus.fromInode(path, inode, true));
+    }
+
+    private CompletableFuture<List<FileStatus>> collectPages(
+            String path, String startAfterName, List<FileStatus> entries) {
+        return listDirectoryPage(path, startAfterName, 0, false).thenCompose(page -> {
+            entries.addAll(page.entries());
+            return page.hasMore()
+                    ? collectPages(path, entries.get(entries.size() - 1).getName(), entries)
+                    : CompletableFuture.completedFuture(entries);
+        });
+    }
+}
