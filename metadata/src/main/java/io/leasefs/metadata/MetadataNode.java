@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import io.leasefs.metadata.image.ImageReader;
-import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.raft.BackupFile;
 import io.leasefs.metadata.raft.GroupRestore;
 import io.leasefs.metadata.raft.MetadataDirectory;
@@ -35,7 +35,7 @@ public final class MetadataNode implements AutoCloseable {
 
     private final Closer resources = Closer.create();
     private volatile boolean isClosing;
-    private @Nullable ClusterSurveyor surveyor;
+    private @Nullable OverviewCollector overviewCollector;
 
     private MetadataNode() {}
 
@@ -68,8 +68,8 @@ public final class MetadataNode implements AutoCloseable {
         }
     }
 
-    public ClusterSurveyor getSurveyor() {
-        return requireNonNull(surveyor);
+    public OverviewCollector getOverviewCollector() {
+        return requireNonNull(overviewCollector);
     }
 
     private void startServer(MetadataNodeConfig config, ListenerConfig listener) throws IOException {
@@ -106,8 +106,8 @@ public final class MetadataNode implements AutoCloseable {
                 config.settings(),
                 listener.credentials().createClusterSecrets());
         CompletableFuture.runAsync(server::start, loop).join();
-        surveyor = new ClusterSurveyor(config.clusterId(), loop, network, server);
-        surveyor.startListening();
+        overviewCollector = new OverviewCollector(config.clusterId(), loop, network, server);
+        overviewCollector.startListening();
         // Bound first, so that clients are redirected and status is answered while a large image loads.
         network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));
         editLog.start(server);

@@ -10,7 +10,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
-import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.overview.OverviewPager;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.rpc.ClientConnection;
@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * The logic of one metadata server, confined to one event loop. Every member applies the log and receives chunk
  * server reports; a {@link Leader} exists only while this member leads.
  */
-public final class MetadataServer implements LogStateMachine, ClusterSurveyor.Source {
+public final class MetadataServer implements LogStateMachine, OverviewCollector.Source {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
 
     private final EventLoop loop;

@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.metadata.MetadataNode;
-import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -23,12 +23,15 @@ import java.util.stream.Stream;
 
 /** A metadata server's metrics, health and status page. Only a leader exports the {@code cluster_} metrics. */
 public final class MetadataMonitor implements NodeMonitor {
-    private final ClusterSurveyor surveyor;
+    private static final Set<String> NOT_READY_ALERT_KINDS =
+            Set.of("vote_gate_closed", "vote_gate_awaits_log", "metadata_loss", "restore_waits_for_servers");
+
+    private final OverviewCollector overviewCollector;
     private final StatusPage statusPage;
 
     public MetadataMonitor(MetadataNode node) {
-        surveyor = node.getSurveyor();
-        statusPage = new StatusPage(surveyor);
+        overviewCollector = node.getOverviewCollector();
+        statusPage = new StatusPage(overviewCollector);
     }
 
     @Override
@@ -40,7 +43,7 @@ public final class MetadataMonitor implements NodeMonitor {
     public void checkReadiness() throws IOException {
         ClusterStatus status = fetchStatus();
         for (Alert alert : listAlerts(status)) {
-            if (alert.getKind().startsWith("vote_gate_") || alert.getKind().equals("metadata_loss")) {
+            if (NOT_READY_ALERT_KINDS.contains(alert.getKind())) {
                 throw NodeCalls.createUnavailable(alert.getCause());
             }
         }
@@ -63,7 +66,7 @@ public final class MetadataMonitor implements NodeMonitor {
 
     @Override
     public void collectSamples(Samples samples) throws IOException {
-        MemberOverview overview = NodeCalls.waitForAnswer("the event loop", surveyor.surveyLocalServer());
+        MemberOverview overview = NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchLocalOverview());
         ClusterStatus status = overview.getStatus();
         addServerSamples(samples, status.getServer());
         listAlerts(status).stream()
@@ -169,7 +172,7 @@ public final class MetadataMonitor implements NodeMonitor {
 
     @CanIgnoreReturnValue
     private ClusterStatus fetchStatus() throws IOException {
-        return NodeCalls.waitForAnswer("the event loop", surveyor.fetchLocalStatus());
+        return NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchLocalStatus());
     }
 
     private static List<Alert> listAlerts(ClusterStatus status) {

@@ -7,7 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Resources;
 import com.google.protobuf.util.JsonFormat;
 import io.leasefs.http.HttpExchange;
-import io.leasefs.metadata.overview.ClusterSurveyor;
+import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.protocol.wire.ClusterOverview;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,12 +35,12 @@ final class StatusPage {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; img-src data:; base-uri 'none';"
             + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-    private final ClusterSurveyor surveyor;
+    private final OverviewCollector overviewCollector;
     private final Stopwatch dataAge = Stopwatch.createUnstarted();
     private byte[] cachedData = {};
 
-    StatusPage(ClusterSurveyor surveyor) {
-        this.surveyor = surveyor;
+    StatusPage(OverviewCollector overviewCollector) {
+        this.overviewCollector = overviewCollector;
     }
 
     static boolean hasPath(String path) {
@@ -57,10 +57,11 @@ final class StatusPage {
         exchange.sendBody(HttpStatus.OK_200, CONTENT_TYPES_BY_PATH.get(path) + "; charset=utf-8", body);
     }
 
-    /** All viewers share one survey, so that their number does not affect the leader. */
+    /** All viewers share one overview, so that their number does not affect the leader. */
     private synchronized byte[] getData() throws IOException {
         if (!dataAge.isRunning() || dataAge.elapsed().compareTo(CACHE_DURATION) > 0) {
-            ClusterOverview overview = NodeCalls.waitForAnswer("the event loop", surveyor.surveyCluster());
+            ClusterOverview overview =
+                    NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchClusterOverview());
             cachedData = JsonFormat.printer()
                     .alwaysPrintFieldsWithNoPresence()
                     .omittingInsignificantWhitespace()

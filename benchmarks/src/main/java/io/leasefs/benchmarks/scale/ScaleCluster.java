@@ -145,7 +145,7 @@ final class ScaleCluster implements Closeable {
     /** Waits until every metadata server has applied the full report of every chunk server. */
     void waitForHotFollowers() throws IOException {
         waitUntil(
-                () -> processes.surveyMetadataServers().getStatuses().stream()
+                () -> processes.fetchGroupStatus().getStatuses().stream()
                                 .filter(status -> status.getServer().getReportedServerCount() == getServerCount()
                                         && !status.getServer()
                                                 .getLeaderAddress()

@@ -235,7 +235,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Asks the running metadata servers for their status. */
-    public GroupStatus surveyMetadataServers() {
+    public GroupStatus fetchGroupStatus() {
         return getProbe()
                 .fetchGroupStatus(metadataServers.stream()
                         .filter(LocalNode::isRunning)
@@ -244,7 +244,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Optional<LocalNode> findLeader() {
-        return surveyMetadataServers().findLeaderStatus().map(this::getMetadataServer);
+        return fetchGroupStatus().findLeaderStatus().map(this::getMetadataServer);
     }
 
     public LocalNode waitForLeader() throws IOException {
@@ -302,7 +302,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!unboundNodes.isEmpty()) {
             return Optional.of("waiting for %s to listen".formatted(joinNames(unboundNodes)));
         }
-        GroupStatus group = surveyMetadataServers();
+        GroupStatus group = fetchGroupStatus();
         List<LocalNode> pendingNodes =
                 nodes.stream().filter(node -> !isNodeReady(node, group)).toList();
         if (pendingNodes.isEmpty()) {

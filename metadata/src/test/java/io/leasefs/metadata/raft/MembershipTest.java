@@ -7,12 +7,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,28 +132,23 @@ class MembershipTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void memberThatForgotTheGrowthCannotUndoAcknowledgedEntries(boolean isDiskEmpty) throws IOException {
-        TestMember forgetfulMember = firstMembers.getFirst();
+        TestMember rolledBackMember = firstMembers.getFirst();
         List<TestMember> laggingMembers = firstMembers.subList(1, 3);
-        Path oldDisk = Files.createDirectory(directory.resolve("old-disk"));
-        if (!isDiskEmpty) {
-            FileUtils.copyDirectory(forgetfulMember.directory.toFile(), oldDisk.toFile());
-        }
+        Path oldDisk = rolledBackMember.createSpareDisk(isDiskEmpty);
         List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
         setMembers(group.members);
         group.assertAcknowledgedEntriesEverywhere();
         laggingMembers.forEach(member -> member.isIsolated = true);
         group.commitEntries(3);
         addedMembers.forEach(TestMember::stop);
-        forgetfulMember.stop();
-        DurableFiles.deletePath(forgetfulMember.directory);
-        Files.move(oldDisk, forgetfulMember.directory);
+        rolledBackMember.stopAndReplaceDisk(oldDisk);
         waitUntil(
                 "the isolated members step down", () -> laggingMembers.stream().noneMatch(TestMember::isLeader));
         laggingMembers.forEach(member -> member.isIsolated = false);
-        forgetfulMember.start();
+        rolledBackMember.start();
 
         group.assertNoElection();
-        assertThat(forgetfulMember.findAlert("vote_gate_closed").orElseThrow().getCause())
+        assertThat(rolledBackMember.findAlert("vote_gate_closed").orElseThrow().getCause())
                 .contains(addedMembers.getFirst().address, addedMembers.getLast().address);
         TestGroup.startMembers(addedMembers);
         group.assertAcknowledgedEntriesEverywhere();

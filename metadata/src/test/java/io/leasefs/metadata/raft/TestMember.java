@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import org.apache.commons.io.FileUtils;
 
 /** A real member on a loopback port, with a disk and a network that a test can break. It can be restarted. */
 final class TestMember implements StorageDevice {
@@ -60,6 +61,21 @@ final class TestMember implements StorageDevice {
         this.group = group;
         this.address = address;
         this.directory = directory;
+    }
+
+    /** Returns a directory for {@link #stopAndReplaceDisk}: a copy of the present disk, unless {@code isEmpty}. */
+    Path createSpareDisk(boolean isEmpty) throws IOException {
+        Path spareDisk = Files.createDirectory(directory.resolveSibling(directory.getFileName() + "-spare"));
+        if (!isEmpty) {
+            FileUtils.copyDirectory(directory.toFile(), spareDisk.toFile());
+        }
+        return spareDisk;
+    }
+
+    void stopAndReplaceDisk(Path spareDisk) throws IOException {
+        stop();
+        DurableFiles.deletePath(directory);
+        Files.move(spareDisk, directory);
     }
 
     void start() throws IOException {

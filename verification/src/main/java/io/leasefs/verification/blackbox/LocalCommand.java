@@ -104,7 +104,7 @@ final class LocalCommand extends HistoryCommand {
             }
         }
         Files.writeString(
-                directory.resolve("status.txt"), cluster.surveyMetadataServers().toString());
+                directory.resolve("status.txt"), cluster.fetchGroupStatus().toString());
         return directory;
     }
 }

@@ -157,10 +157,7 @@ class SecureClusterTest {
                 cluster.nodes().startNode(node);
                 waitUntil(
                         "no alert remains",
-                        () -> cluster.nodes()
-                                .surveyMetadataServers()
-                                .getAlerts()
-                                .isEmpty());
+                        () -> cluster.nodes().fetchGroupStatus().getAlerts().isEmpty());
                 output.write(CONTENT.generateBytes(length, 500_000));
                 output.flush();
                 length += 500_000;

@@ -98,7 +98,7 @@ final class HealingFixture implements AutoCloseable {
                 actualKind.equals(kind) && Stream.of(causeFragments).allMatch(cause::contains);
         waitUntil(
                 "alert %s names %s".formatted(kind, List.of(causeFragments)),
-                () -> nodes.surveyMetadataServers().getAlerts().stream()
+                () -> nodes.fetchGroupStatus().getAlerts().stream()
                         .anyMatch(entry -> matcher.test(
                                 entry.alert().getKind(), entry.alert().getCause())));
         var match = new AtomicReference<JsonNode>();
@@ -116,7 +116,7 @@ final class HealingFixture implements AutoCloseable {
 
     void waitUntilNoAlerts() throws Exception {
         waitUntil("a leader has a complete view, and no server has an alert", () -> {
-            GroupStatus group = nodes.surveyMetadataServers();
+            GroupStatus group = nodes.fetchGroupStatus();
             return group.getAlerts().isEmpty()
                     && group.findLeaderStatus()
                             .filter(status -> status.getStorage().getIsViewComplete())

@@ -269,18 +269,18 @@ class DiskFailureTest extends ScenarioFixture {
     void diskRolledBackBeforeFenceReadmitsNoWriter() throws IOException {
         Recording recording = startRecording(1000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
-        SimulatedChunkServer forgetfulServer = pipeline.getLast();
-        SimulatedDisk.Snapshot snapshot = getDisk(forgetfulServer).takeSnapshot();
-        // Only the forgetful server is ever fenced, and the writer learns nothing of it.
+        SimulatedChunkServer rolledBackServer = pipeline.getLast();
+        SimulatedDisk.Snapshot snapshot = getDisk(rolledBackServer).takeSnapshot();
+        // Only the server that is rolled back is ever fenced, and the writer learns nothing of it.
         network.dropMessages(
                 FENCE.or(SEAL).or(DELETE).and(matchDestination(pipeline.get(0)).or(matchDestination(pipeline.get(1)))));
         MessageRule heldFailures = network.holdMessages(STREAM_FAILURE);
-        List<Envelope> answers = recordDeliveries(FENCE_RESULT.and(matchSource(forgetfulServer)));
+        List<Envelope> answers = recordDeliveries(FENCE_RESULT.and(matchSource(rolledBackServer)));
         CompletableFuture<Long> recovery = startRecovery();
         waitForElement(answers);
         List<Envelope> acknowledgements = recordSends(ACKNOWLEDGEMENT);
 
-        rollBackAndRestart(forgetfulServer, snapshot);
+        rollBackAndRestart(rolledBackServer, snapshot);
         CompletableFuture<Long> flush = recording.startFlush(500);
         cluster.runFor(Duration.ofMillis(100));
         heldFailures.removeRule();

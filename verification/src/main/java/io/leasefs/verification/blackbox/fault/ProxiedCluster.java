@@ -142,7 +142,7 @@ public final class ProxiedCluster implements AutoCloseable {
     }
 
     private Optional<ClusterStatus> findStatus(LocalNode node) {
-        return cluster.surveyMetadataServers().getStatuses().stream()
+        return cluster.fetchGroupStatus().getStatuses().stream()
                 .filter(status -> parsePort(status.getServer().getAddress()) == parsePort(node.getAddress()))
                 .findFirst();
     }

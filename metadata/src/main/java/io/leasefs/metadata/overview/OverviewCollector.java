@@ -14,7 +14,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects the overviews of the metadata servers, so that each of them can serve the status page. Thread-safe. */
-public final class ClusterSurveyor {
+public final class OverviewCollector {
     private final String clusterId;
     private final EventLoop loop;
     private final Network network;
@@ -27,14 +27,14 @@ public final class ClusterSurveyor {
         OverviewPager startOverview();
     }
 
-    public ClusterSurveyor(String clusterId, EventLoop loop, Network network, Source source) {
+    public OverviewCollector(String clusterId, EventLoop loop, Network network, Source source) {
         this.clusterId = clusterId;
         this.loop = loop;
         this.network = network;
         this.source = source;
     }
 
-    /** Answers the surveys of the other metadata servers. */
+    /** Answers the overview requests of the other metadata servers. */
     public void startListening() {
         network.listen(
                 OverviewCall.PROTOCOL, () -> loop, connection -> new Responder(connection, source.startOverview()));
@@ -44,16 +44,16 @@ public final class ClusterSurveyor {
         return CompletableFuture.supplyAsync(source::describeCluster, loop);
     }
 
-    public CompletableFuture<MemberOverview> surveyLocalServer() {
+    public CompletableFuture<MemberOverview> fetchLocalOverview() {
         return CompletableFuture.supplyAsync(source::startOverview, loop)
                 .thenCompose(pager -> collectPages(pager, MemberOverview.newBuilder()));
     }
 
-    public CompletableFuture<ClusterOverview> surveyCluster() {
-        return surveyLocalServer().thenComposeAsync(this::surveyOtherServers, loop);
+    public CompletableFuture<ClusterOverview> fetchClusterOverview() {
+        return fetchLocalOverview().thenComposeAsync(this::addOtherMembers, loop);
     }
 
-    private CompletableFuture<ClusterOverview> surveyOtherServers(MemberOverview local) {
+    private CompletableFuture<ClusterOverview> addOtherMembers(MemberOverview local) {
         var overview = CompletableFuture.completedFuture(
                 ClusterOverview.newBuilder().setClusterId(clusterId).addMembers(local));
         for (String address : local.getStatus().getServer().getMemberAddressesList()) {

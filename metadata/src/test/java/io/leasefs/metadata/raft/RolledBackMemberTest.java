@@ -7,16 +7,14 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.wire.Alert;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ForgetfulMemberTest {
+class RolledBackMemberTest {
     @TempDir
     Path directory;
 
@@ -26,33 +24,28 @@ class ForgetfulMemberTest {
     void memberWithEmptyOrOldDiskCannotUndoAcknowledgedEntries(int memberCount, boolean isDiskEmpty)
             throws IOException {
         try (var group = new TestGroup(directory, memberCount, TestGroup.NO_IMAGES)) {
-            TestMember forgetfulMember = group.members.getFirst();
+            TestMember rolledBackMember = group.members.getFirst();
             List<TestMember> currentMembers = group.members.subList(1, memberCount / 2 + 1);
             List<TestMember> laggingMembers = group.members.subList(memberCount / 2 + 1, memberCount);
             group.commitEntries(3);
             group.assertAcknowledgedEntriesEverywhere();
-            Path oldDisk = Files.createDirectory(directory.resolve("old-disk"));
-            if (!isDiskEmpty) {
-                FileUtils.copyDirectory(forgetfulMember.directory.toFile(), oldDisk.toFile());
-            }
+            Path oldDisk = rolledBackMember.createSpareDisk(isDiskEmpty);
             laggingMembers.forEach(member -> member.isIsolated = true);
             group.commitEntries(3);
 
             currentMembers.forEach(TestMember::stop);
-            forgetfulMember.stop();
-            DurableFiles.deletePath(forgetfulMember.directory);
-            Files.move(oldDisk, forgetfulMember.directory);
+            rolledBackMember.stopAndReplaceDisk(oldDisk);
             waitUntil(
                     "the isolated members step down",
                     () -> laggingMembers.stream().noneMatch(TestMember::isLeader));
             laggingMembers.forEach(member -> member.isIsolated = false);
-            forgetfulMember.start();
+            rolledBackMember.start();
 
             group.assertNoElection();
-            assertThat(forgetfulMember.readEntries().join()).isEmpty();
-            Alert alert = forgetfulMember.findAlert("vote_gate_closed").orElseThrow();
+            assertThat(rolledBackMember.readEntries().join()).isEmpty();
+            Alert alert = rolledBackMember.findAlert("vote_gate_closed").orElseThrow();
             assertThat(alert.getCause()).contains(currentMembers.getFirst().address);
-            assertThat(alert.getRemedy()).contains("leasefs admin override-vote-gate " + forgetfulMember.address);
+            assertThat(alert.getRemedy()).contains("leasefs admin override-vote-gate " + rolledBackMember.address);
             TestGroup.startMembers(currentMembers);
             group.assertAcknowledgedEntriesEverywhere();
         }
@@ -65,28 +58,28 @@ class ForgetfulMemberTest {
             group.commitEntries(3);
             group.assertAcknowledgedEntriesEverywhere();
             TestMember leader = group.waitForLeader();
-            TestMember forgetfulMember = group.getOtherMembers(leader).get(0);
+            TestMember rolledBackMember = group.getOtherMembers(leader).get(0);
             TestMember lateMember = group.getOtherMembers(leader).get(1);
-            long oldLogSizeBytes = forgetfulMember.getLogSizeBytes();
-            leader.dropsRequest = (peer, request) -> hasEntries(request) && !peer.equals(forgetfulMember);
+            long oldLogSizeBytes = rolledBackMember.getLogSizeBytes();
+            leader.dropsRequest = (peer, request) -> hasEntries(request) && !peer.equals(rolledBackMember);
             String entry = group.createEntry();
             var failure = leader.submitEntry(leader.stateMachine.leaderTerm, entry);
             waitUntil(
                     "one follower stores the entry",
-                    () -> forgetfulMember.getLogSizeBytes() > oldLogSizeBytes || failure.get() != null);
+                    () -> rolledBackMember.getLogSizeBytes() > oldLogSizeBytes || failure.get() != null);
             // A round trip through the leader gives the acknowledgement time to arrive.
-            forgetfulMember.readEntries().join();
+            rolledBackMember.readEntries().join();
 
-            forgetfulMember.stop();
-            DurableFiles.deletePath(forgetfulMember.directory);
-            leader.dropsRequest = (peer, request) -> hasEntries(request) || peer.equals(forgetfulMember);
-            forgetfulMember.dropsRequest = (peer, _) -> peer.equals(leader);
-            forgetfulMember.start();
+            rolledBackMember.stop();
+            DurableFiles.deletePath(rolledBackMember.directory);
+            leader.dropsRequest = (peer, request) -> hasEntries(request) || peer.equals(rolledBackMember);
+            rolledBackMember.dropsRequest = (peer, _) -> peer.equals(leader);
+            rolledBackMember.start();
             waitUntil(
                     "the gate opens",
-                    () -> forgetfulMember.findAlert("vote_gate_closed").isEmpty());
+                    () -> rolledBackMember.findAlert("vote_gate_closed").isEmpty());
             leader.dropsRequest = (peer, request) ->
-                    (hasEntries(request) && !peer.equals(lateMember)) || peer.equals(forgetfulMember);
+                    (hasEntries(request) && !peer.equals(lateMember)) || peer.equals(rolledBackMember);
             waitUntil("the proposal ends", () -> failure.get() != null || leader.stateMachine.entries.contains(entry));
             if (failure.get() == null) {
                 group.acknowledgedEntries.add(entry);
