@@ -110,6 +110,19 @@ public final class LeaseFsInputStream extends InputStream {
         }
     }
 
+    /**
+     * Declares that sequential reads will continue up to {@code endOffset}. Read-ahead then starts at its full size,
+     * and fetches nothing beyond {@code endOffset}. It is a hint: every read returns what it would without it.
+     */
+    public void setExpectedEndOffset(long endOffset) throws IOException {
+        lockCursor();
+        try {
+            cursor.setExpectedEndOffset(endOffset);
+        } finally {
+            cursorLock.unlock();
+        }
+    }
+
     @Override
     public long skip(long byteCount) throws IOException {
         lockCursor();

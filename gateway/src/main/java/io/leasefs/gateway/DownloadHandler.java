@@ -65,9 +65,11 @@ final class DownloadHandler {
                     .findFirst()
                     .orElseThrow(() -> createRangeError(exchange, length));
             input.seek(range.first());
+            input.setExpectedEndOffset(range.last() + 1);
             exchange.setHeader("Content-Range", range.toHeaderValue(length));
             exchange.sendStream(HttpStatus.PARTIAL_CONTENT_206, contentType, range.getLength(), input::read);
         } else {
+            input.setExpectedEndOffset(length);
             exchange.sendStream(HttpStatus.OK_200, contentType, length, input::read);
         }
     }

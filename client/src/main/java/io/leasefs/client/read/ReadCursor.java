@@ -1,6 +1,7 @@
 package io.leasefs.client.read;
 
 import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ public final class ReadCursor implements AutoCloseable {
     private final Deque<PendingBlock> blocks = new ArrayDeque<>();
     private long position;
     private long runStartOffset;
+    private long expectedEndOffset;
 
     ReadCursor(AsyncReader reader, MemoryBudget budget, long position, long maxReadAheadBytes) {
         this.reader = reader;
@@ -34,6 +36,11 @@ public final class ReadCursor implements AutoCloseable {
 
     public long getPosition() {
         return position;
+    }
+
+    /** While the position is below {@code endOffset}, read-ahead has its full size and ends at {@code endOffset}. */
+    public void setExpectedEndOffset(long endOffset) {
+        expectedEndOffset = endOffset;
     }
 
     /** Moves to {@code offset}. A forward seek within the requested blocks keeps those from there on. */
@@ -56,17 +63,26 @@ public final class ReadCursor implements AutoCloseable {
         }
         long length = reader.getLength();
         long demandEndOffset = Math.min(length, position + Math.min(byteCount, MAX_DEMAND_BYTES));
-        long readAheadBytes = Math.min(maxReadAheadBytes, 2 * (position - runStartOffset));
+        long readAheadBytes = Math.min(
+                maxReadAheadBytes,
+                position < expectedEndOffset
+                        ? Math.max(0, expectedEndOffset - demandEndOffset)
+                        : 2 * (position - runStartOffset));
         long blockBytes = Math.max(MIN_BLOCK_BYTES, Math.max(byteCount, readAheadBytes / 2));
+        long limitOffset = Math.min(length, Math.max(demandEndOffset, computeBlockLimit(byteCount)));
         for (long offset = getRequestedOffset(); offset < Math.min(length, demandEndOffset + readAheadBytes); ) {
-            long endOffset = Math.min(length, offset + Math.min(blockBytes, Protocols.MAX_READ_BYTES));
-            if (maxReadAheadBytes == 0) {
-                endOffset = Math.min(endOffset, position + Math.max(byteCount, MIN_BLOCK_BYTES));
+            long endOffset = Math.min(limitOffset, offset + Math.min(blockBytes, Protocols.MAX_READ_BYTES));
+            // The demand is never charged, nor is one packet, which a server sends whole anyway.
+            long unchargedEndOffset = offset < demandEndOffset
+                    ? Math.min(endOffset, Math.max(demandEndOffset, offset + Packets.MAX_PAYLOAD_BYTES))
+                    : offset;
+            if (endOffset > unchargedEndOffset && !budget.tryAcquire(endOffset - unchargedEndOffset)) {
+                endOffset = unchargedEndOffset;
             }
-            long budgetBytes = offset < demandEndOffset ? 0 : endOffset - offset;
-            if (budgetBytes > 0 && !budget.tryAcquire(budgetBytes)) {
+            if (endOffset == offset) {
                 break;
             }
+            long budgetBytes = endOffset - unchargedEndOffset;
             blocks.add(new PendingBlock(endOffset, budgetBytes, reader.fetchBlock(offset, endOffset)));
             offset = endOffset;
         }
@@ -91,6 +107,14 @@ public final class ReadCursor implements AutoCloseable {
         while (!blocks.isEmpty()) {
             dropFirstBlock();
         }
+    }
+
+    /** Returns the offset beyond which no block should be rounded up. */
+    private long computeBlockLimit(int byteCount) {
+        if (maxReadAheadBytes == 0) {
+            return position + Math.max(byteCount, MIN_BLOCK_BYTES);
+        }
+        return position < expectedEndOffset ? expectedEndOffset : Long.MAX_VALUE;
     }
 
     private long getRequestedOffset() {

@@ -9,6 +9,7 @@ import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReadCursor;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -30,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +127,57 @@ class ReaderTest extends SimulatedClientFixture {
             assertThat(client.getBufferedBytes()).isGreaterThan(500_000);
             cursor.seek(800_000);
             assertNextBytes(cursor, 5000);
+        }
+    }
+
+    @Test
+    void fetchesExactlyTheExpectedRangeAtOnceAndCanReadBeyondIt() throws IOException {
+        writerClient.writeFile(PATH, generateBytes(0, 40 * CHUNK_BYTES));
+        AsyncReader reader = cluster.waitForResult(client.openFile(PATH));
+        var requestedBytes = new AtomicInteger();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof ReadRequest request) {
+                requestedBytes.addAndGet(request.getLength());
+            }
+        });
+
+        try (ReadCursor cursor = reader.createCursor(100_000, true)) {
+            cursor.setExpectedEndOffset(700_000);
+            assertNextBytes(cursor, 5000);
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(requestedBytes).hasValue(600_000);
+            while (cursor.getPosition() < 700_000) {
+                assertNextBytes(cursor, 5000);
+            }
+            assertThat(requestedBytes).hasValue(600_000);
+            assertNextBytes(cursor, 300_000);
+        }
+    }
+
+    @Test
+    void fetchesAtMostOnePacketBeyondDemandWhileReadAheadBudgetIsExhausted() throws IOException {
+        int length = 100 * CHUNK_BYTES;
+        writerClient.writeFile(PATH, generateBytes(0, length));
+        AsyncClient smallClient = cluster.createClient(
+                        config -> config.withStreamBufferBytes(1 << 20).withClientBufferBytes(1 << 20))
+                .getAsyncClient();
+        AsyncReader reader = cluster.waitForResult(smallClient.openFile(PATH));
+
+        try (ReadCursor stalledCursor = reader.createCursor(0, true);
+                ReadCursor cursor = reader.createCursor(0, true)) {
+            stalledCursor.setExpectedEndOffset(length);
+            assertNextBytes(stalledCursor, 5000);
+            cluster.runFor(Duration.ofSeconds(1));
+            var requestedOffset = new AtomicLong();
+            cluster.getNetwork().observeSends(envelope -> {
+                if (envelope.message() instanceof ReadRequest request) {
+                    requestedOffset.accumulateAndGet(request.getOffset() + request.getLength(), Math::max);
+                }
+            });
+            while (cursor.getPosition() < 1_000_000) {
+                assertNextBytes(cursor, 5000);
+                assertThat(requestedOffset).hasValueLessThan(cursor.getPosition() + Packets.MAX_PAYLOAD_BYTES);
+            }
         }
     }
 
