@@ -1,26 +1,24 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.DiskFullException;
-import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.SegmentTable.Segment;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Empties the segments in which deleted replicas have left mostly dead bytes. Retention deletes replicas in about the
  * order in which they were written, so whole segments usually die and nothing is copied.
  */
 final class Compactor {
-    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-    private static final int CONCURRENT_MOVE_COUNT = 8;
+    /** One group reads while the other writes. */
+    private static final int CONCURRENT_GROUP_COUNT = 2;
+
     private static final double MAX_LIVE_FRACTION = 0.7;
     private static final double MAX_LIVE_FRACTION_WHEN_LOW = 0.9;
 
@@ -67,49 +65,43 @@ final class Compactor {
     /** Moves every replica out of {@code segments}, none of which is still written. A failed move is skipped. */
     CompletableFuture<Void> emptySegments(IntSet segments) {
         List<CatalogEntry> entries = log.catalog().listEntries();
-        return DiskTasks.submitTask(
-                        log.attachedDisk().backgroundExecutor(),
-                        log.loop(),
-                        () -> new ArrayDeque<>(entries.stream()
-                                .filter(entry -> Arrays.stream(entry.computeFootprint())
-                                        .anyMatch(usage -> segments.contains(Addresses.getSegment(usage))))
-                                .map(CatalogEntry::serialNumber)
-                                .toList()))
-                .thenCompose(serialNumbers ->
-                        CompletableFuture.allOf(Stream.generate(() -> moveReplicas(serialNumbers, segments))
-                                .limit(CONCURRENT_MOVE_COUNT)
-                                .toArray(CompletableFuture[]::new)));
+        return log.runInBackground(() -> new ArrayDeque<>(entries.stream()
+                        .filter(entry -> Arrays.stream(entry.computeFootprint())
+                                .anyMatch(usage -> segments.contains(Addresses.getSegment(usage))))
+                        .map(CatalogEntry::serialNumber)
+                        .sorted()
+                        .toList()))
+                .thenCompose(serialNumbers -> {
+                    int groupSize = Math.min(
+                            Math.ceilDiv(serialNumbers.size(), CONCURRENT_GROUP_COUNT), GroupMover.MAX_REPLICA_COUNT);
+                    return CompletableFuture.allOf(Stream.generate(() -> moveGroups(serialNumbers, groupSize, segments))
+                            .limit(CONCURRENT_GROUP_COUNT)
+                            .toArray(CompletableFuture[]::new));
+                });
     }
 
-    private CompletableFuture<Void> moveReplicas(ArrayDeque<Long> serialNumbers, IntSet segments) {
-        var result = new CompletableFuture<Void>();
-        moveNextReplica(serialNumbers, segments, result);
-        return result;
-    }
-
-    /** Continues after a failure, so that an unreadable replica keeps only its own segments alive. */
-    private void moveNextReplica(ArrayDeque<Long> serialNumbers, IntSet segments, CompletableFuture<Void> result) {
-        CatalogEntry entry = null;
-        while (entry == null && !serialNumbers.isEmpty()) {
-            entry = log.catalog().findEntry(serialNumbers.remove());
+    private CompletableFuture<Void> moveGroups(ArrayDeque<Long> serialNumbers, int groupSize, IntSet segments) {
+        List<CatalogEntry> entries = new ArrayList<>();
+        while (entries.size() < groupSize && !serialNumbers.isEmpty()) {
+            CatalogEntry entry = log.catalog().findEntry(serialNumbers.remove());
+            if (entry != null) {
+                entries.add(entry);
+            }
         }
-        if (entry == null) {
-            result.complete(null);
-            return;
+        if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
         }
-        DiskTasks.handleResult(
-                log.loop(),
-                new ReplicaMover(log, entry, segments).moveReplica(),
-                _ -> moveNextReplica(serialNumbers, segments, result),
-                error -> {
-                    LOG.warn(
-                            "Cannot move a replica on disk {}: {}",
-                            log.attachedDisk().disk().getName(),
-                            error.toString());
-                    if (error instanceof DiskFullException) {
+        return new GroupMover(
+                        log,
+                        entries,
+                        (extents, index) -> segments.contains(Addresses.getSegment(extents.getAddress(index))),
+                        (_, _) -> CompletableFuture.completedFuture(true))
+                .moveReplicas()
+                .thenCompose(result -> {
+                    if (result.isDiskFull()) {
                         serialNumbers.clear();
                     }
-                    moveNextReplica(serialNumbers, segments, result);
+                    return moveGroups(serialNumbers, groupSize, segments);
                 });
     }
 }

@@ -7,6 +7,7 @@ import io.leasefs.chunkserver.wire.MoveRecord;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Maps the packet bytes of one replica, numbered from 0, to log addresses. Immutable. Successive maps of a growing
@@ -14,6 +15,12 @@ import java.util.Arrays;
  */
 final class ExtentMap {
     static final ExtentMap EMPTY = new ExtentMap(new long[0], new long[0], 0, 0);
+
+    /** A flush of a feed of 1 Mbit/s is smaller. A hard disk reads such extents at under 20 MB/s. */
+    private static final int SMALL_EXTENT_BYTES = 132 << 10;
+
+    /** Bounds the buffers of a move, which copies whole extents. */
+    private static final int MAX_MERGED_BYTES = 2 << 20;
 
     private final long[] positions;
     private final long[] addresses;
@@ -95,6 +102,36 @@ final class ExtentMap {
                     newAddressesByOld.getOrDefault(addresses[index], addresses[index]), getLength(index));
         }
         return map;
+    }
+
+    /** Returns the same mapping with adjacent extents joined. A move record of this map does not fit the result. */
+    ExtentMap mergeAdjacentExtents() {
+        ExtentMap map = EMPTY;
+        int index = 0;
+        while (index < count) {
+            long address = addresses[index];
+            int length = getLength(index++);
+            while (index < count
+                    && addresses[index] == address + length
+                    && getLength(index) <= MAX_MERGED_BYTES - length) {
+                length += getLength(index++);
+            }
+            map = map.appendExtent(address, length);
+        }
+        return map;
+    }
+
+    /** Returns whether an extent and one of its neighbors are small, so that joining them would save a seek. */
+    boolean isFragment(int index) {
+        return isSmall(index) && (isSmall(index - 1) || isSmall(index + 1));
+    }
+
+    int countFragments() {
+        return (int) IntStream.range(0, count).filter(this::isFragment).count();
+    }
+
+    private boolean isSmall(int index) {
+        return index >= 0 && index < count && getLength(index) < SMALL_EXTENT_BYTES;
     }
 
     /** Returns the bytes per segment, each as an address whose position is the byte count. */

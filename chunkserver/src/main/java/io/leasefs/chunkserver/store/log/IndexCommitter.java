@@ -18,7 +18,8 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
     /** References {@code extents} until completion, so that no segment that the record will name is reclaimed. */
     CompletableFuture<Long> commitIndex(
             long serialNumber, ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
-        ExtentList extentList = extents.encodeExtents(packets.packetBytes());
+        ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
+        ExtentMap sealedExtents = ExtentMap.decodeExtents(extentList);
         ByteBuffer index = ByteBuffer.wrap(SealedIndex.newBuilder()
                 .setExtents(extentList)
                 .setFooter(ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets)))
@@ -28,11 +29,12 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
                 .setVersion(version)
+                .setFragmentCount(sealedExtents.countFragments())
                 .setIndexLength(index.remaining())
                 .setIndexChecksum(CheckpointFiles.computeChecksum(index));
         return holdFootprint(
                 extents.computeFootprint(), writer.writeBlob(index, false).thenCompose(indexAddress -> {
-                    long[] footprint = ExtentMap.decodeExtents(extentList)
+                    long[] footprint = sealedExtents
                             .appendExtent(indexAddress, seal.getIndexLength())
                             .computeFootprint();
                     seal.setIndexAddress(indexAddress).addAllFootprint(Longs.asList(footprint));

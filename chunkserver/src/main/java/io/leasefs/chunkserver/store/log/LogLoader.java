@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Rebuilds a catalog from the newest checkpoint and the tables of the later batches. It writes nothing. Blocks. */
 final class LogLoader {
+    /** The size of the sequential reads at start-up. */
+    static final int READ_BYTES = 4 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
 
     /**
@@ -99,9 +102,10 @@ final class LogLoader {
                 catalog.getSegments().addSegment(number).hasFailedSync = true;
             }
             long sizeBytes = Math.min(file.getSize(), Integer.MAX_VALUE);
+            var bufferedFile = new ReadAheadFile(file, READ_BYTES);
             long address = startAddress;
             while (Addresses.getPosition(address) < sizeBytes) {
-                Batch batch = format.readBatch(file, address);
+                Batch batch = format.readBatch(bufferedFile, address);
                 if (batch == null) {
                     address += Disk.BLOCK_BYTES;
                 } else {

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store in which all replicas of a disk share one group-committed log. Any number of concurrent flushes, creations
- * and fences cost one sequential write and one sync together. The price is that a replica is scattered over the log,
- * and that space comes back only when a whole segment is dead or has been compacted.
+ * and fences cost one sequential write and one sync together. The price is that a replica is scattered over the log
+ * until it is defragmented, and that space comes back only when a whole segment is dead or has been compacted.
  */
 public final class LogReplicaStore implements ReplicaStore {
     public static final String DIRECTORY = Addresses.DIRECTORY;
@@ -44,6 +44,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private final Catalog catalog = new Catalog();
     private @Nullable OpenLog log;
     private @Nullable SpaceReclaimer reclaimer;
+    private @Nullable Defragmenter defragmenter;
 
     public LogReplicaStore(
             EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, long maxSegmentBytes) {
@@ -99,6 +100,10 @@ public final class LogReplicaStore implements ReplicaStore {
         return requireNonNull(log, "the store is not loaded");
     }
 
+    Defragmenter getDefragmenter() {
+        return requireNonNull(defragmenter, "the store is not loaded");
+    }
+
     /**
      * A full disk whose spare segment is used up must still free space, so the replica is dropped from the catalog. If it
      * returns after a restart, it is either whole or marked corrupt.
@@ -109,6 +114,7 @@ public final class LogReplicaStore implements ReplicaStore {
                         LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true))
                 .whenComplete((_, _) -> {
                     catalog.removeEntry(serialNumber);
+                    getDefragmenter().removeReplica(serialNumber);
                     requireNonNull(reclaimer).recordDeletion();
                 })
                 .exceptionallyCompose(error -> DiskTasks.unwrapIoException(error) instanceof DiskFullException
@@ -130,21 +136,41 @@ public final class LogReplicaStore implements ReplicaStore {
         var spaceReclaimer = new SpaceReclaimer(
                 openLog,
                 new Checkpointer(openLog, loadedLog, MIN_SEGMENTS_PER_CHECKPOINT * segmentBytes),
-                new Compactor(openLog, segmentBytes));
+                new Compactor(openLog, segmentBytes),
+                () -> getDefragmenter().isMoving());
         log = openLog;
         reclaimer = spaceReclaimer;
+        defragmenter = new Defragmenter(openLog, spaceReclaimer::recordDeletion);
+        return loadInventory().thenApply(replicas -> {
+            spaceReclaimer.start();
+            catalog.listEntries().forEach(getDefragmenter()::addReplica);
+            return replicas;
+        });
+    }
+
+    /** Verifies the unsealed replicas in one sweep. Each then continues alone from its first damaged extent, if any. */
+    private CompletableFuture<List<StoredReplica>> loadInventory() {
         List<StoredReplica> replicas = new ArrayList<>();
-        List<CompletableFuture<Void>> scans = new ArrayList<>();
+        List<UnsealedLogReplica> unsealedReplicas = new ArrayList<>();
+        var sweep = new ExtentSweep(attachedDisk.disk(), LogLoader.READ_BYTES);
         for (CatalogEntry entry : catalog.listEntries()) {
             switch (entry) {
                 case Sealed sealed -> replicas.add(new SealedLogReplica(this, sealed));
-                case Unsealed unsealed ->
-                    scans.add(UnsealedLogReplica.fromEntry(this, unsealed).loadInto(replicas));
+                case Unsealed unsealed -> {
+                    UnsealedLogReplica replica = UnsealedLogReplica.fromEntry(this, unsealed);
+                    unsealedReplicas.add(replica);
+                    sweep.addConsumer(unsealed.extents(), replica::preloadPackets);
+                }
             }
         }
-        return CompletableFuture.allOf(scans.toArray(CompletableFuture[]::new)).thenApply(_ -> {
-            spaceReclaimer.start();
-            return replicas;
-        });
+        return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, () -> {
+                    while (sweep.hasNextRange()) {
+                        sweep.readNextRange();
+                    }
+                })
+                .thenCompose(_ -> CompletableFuture.allOf(unsealedReplicas.stream()
+                        .map(replica -> replica.loadInto(replicas))
+                        .toArray(CompletableFuture[]::new)))
+                .thenApply(_ -> replicas);
     }
 }

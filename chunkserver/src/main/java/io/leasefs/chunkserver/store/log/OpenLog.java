@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.store.log;
 
 import io.leasefs.chunkserver.disk.AttachedDisk;
+import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
 
 /** The parts of a loaded {@link LogReplicaStore} that its replicas and its background work share. */
 record OpenLog(
@@ -10,4 +12,9 @@ record OpenLog(
         Catalog catalog,
         LogReader reader,
         LogWriter writer,
-        IndexCommitter indexCommitter) {}
+        IndexCommitter indexCommitter) {
+    /** Runs {@code task} on the disk's background executor, and completes the result on the loop. */
+    <T> CompletableFuture<T> runInBackground(DiskTasks.Task<T> task) {
+        return DiskTasks.submitTask(attachedDisk.backgroundExecutor(), loop, task);
+    }
+}

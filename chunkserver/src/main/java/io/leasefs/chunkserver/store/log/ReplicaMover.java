@@ -1,80 +1,143 @@
 package io.leasefs.chunkserver.store.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.MoveRecord;
 import io.leasefs.protocol.ChunkId;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the extents that one replica has in some segments to the end of the log, and then logs their new addresses.
+ * Copies some extents of one replica to the end of the log, in contiguous runs, and then logs their new addresses.
  * Bytes are copied unverified, so damage moves with them and is found where it always is: by a read or a scrub.
- * Appends, a seal and a deletion may happen meanwhile; a record that no longer fits the replica is ignored.
+ * Appends, a seal, a deletion and another move may happen meanwhile. One thread at a time uses it.
  */
-final class ReplicaMover {
-    private static final int STEP_BYTES = 1 << 20;
+final class ReplicaMover implements ExtentSweep.ExtentConsumer {
+    static final int STEP_BYTES = 1 << 20;
+
+    /** Chooses the extents to copy. Any thread may call it. */
+    interface ExtentSelector {
+        boolean isSelected(ExtentMap extents, int index);
+    }
 
     private final OpenLog log;
     private final CatalogEntry entry;
-    private final IntSet sourceSegments;
+    private final ExtentMap extents;
+    private final @Nullable PacketIndex sealedPackets;
     private final MoveRecord.Builder move = MoveRecord.newBuilder();
 
     /** The copies, which nothing else references until the move is logged. */
     private final LongArrayList copyFootprint = new LongArrayList();
 
-    ReplicaMover(OpenLog log, CatalogEntry entry, IntSet sourceSegments) {
+    private ExtentMap selectedExtents = ExtentMap.EMPTY;
+    private int consumedCount;
+    private ExtentMap runExtents = ExtentMap.EMPTY;
+    private FastByteArrayOutputStream runBytes = new FastByteArrayOutputStream();
+    private @Nullable IOException readError;
+
+    /** Reads the index of a sealed replica. Blocks. */
+    ReplicaMover(OpenLog log, CatalogEntry entry, ExtentSelector selector) throws IOException {
         this.log = log;
         this.entry = entry;
-        this.sourceSegments = sourceSegments;
+        this.extents = log.reader().getExtents(entry);
+        this.sealedPackets = entry instanceof Sealed sealed
+                ? log.reader().getIndex(sealed.seal()).packets()
+                : null;
+        for (int index = 0; index < extents.getCount(); index++) {
+            if (selector.isSelected(extents, index)) {
+                selectedExtents = selectedExtents.appendExtent(extents.getAddress(index), extents.getLength(index));
+            }
+        }
     }
 
-    CompletableFuture<Long> moveReplica() {
-        CompletableFuture<Long> result;
-        if (entry instanceof Sealed sealed) {
-            var chunkId = new ChunkId(sealed.seal().getFileId(), sealed.seal().getChunkIndex());
-            result = runInBackground(() -> log.reader().getIndex(sealed.seal()))
-                    .thenCompose(index -> copyExtents(index.extents(), 0)
-                            .thenCompose(_ -> log.indexCommitter()
-                                    .commitIndex(
-                                            entry.serialNumber(),
-                                            chunkId,
-                                            sealed.seal().getVersion(),
-                                            index.extents().moveExtents(move.build()),
-                                            index.packets())));
-        } else {
-            result = copyExtents(((CatalogEntry.Unsealed) entry).extents(), 0)
-                    .thenCompose(
-                            _ -> log.writer().writeRecord(entry.createRecord().setMove(move)));
+    long getSerialNumber() {
+        return entry.serialNumber();
+    }
+
+    ExtentMap getSelectedExtents() {
+        return selectedExtents;
+    }
+
+    int getRunLength() {
+        return runBytes.length;
+    }
+
+    @Override
+    public boolean consumeExtent(ByteBuffer bytes) {
+        runExtents = runExtents.appendExtent(selectedExtents.getAddress(consumedCount++), bytes.remaining());
+        runBytes.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+        return true;
+    }
+
+    @Override
+    public void handleReadError(IOException error) {
+        readError = error;
+    }
+
+    boolean hasReadAllExtents() {
+        return consumedCount == selectedExtents.getCount();
+    }
+
+    /** Returns whether {@link #writeRun} is due. */
+    boolean isRunComplete() {
+        return readError != null || hasReadAllExtents() || getRunLength() >= STEP_BYTES;
+    }
+
+    /**
+     * Returns whether the replica was deleted, sealed or given another index since this move began. The segments of an
+     * old index may be gone, so a new index must never be derived from it.
+     */
+    boolean isObsolete() {
+        return switch (log.catalog().findEntry(entry.serialNumber())) {
+            case Sealed current ->
+                !(entry instanceof Sealed sealed
+                        && sealed.seal().getIndexAddress() == current.seal().getIndexAddress());
+            case Unsealed _ -> false;
+            case null -> true;
+        };
+    }
+
+    /** Writes the extents that were consumed since the last call, or fails with the error of a read. */
+    CompletableFuture<Void> writeRun() {
+        if (readError != null) {
+            return failedFuture(readError);
         }
+        if (runExtents.getCount() == 0) {
+            return completedFuture(null);
+        }
+        ExtentMap step = runExtents;
+        ByteBuffer bytes = ByteBuffer.wrap(runBytes.array, 0, runBytes.length);
+        runExtents = ExtentMap.EMPTY;
+        runBytes = new FastByteArrayOutputStream();
+        return log.writer().writeBlob(bytes, true).thenAccept(address -> recordCopy(step, address));
+    }
+
+    /** Makes the replica use the runs that are written, unless the move is obsolete. Must end every move. */
+    CompletableFuture<Long> finishMove() {
+        CompletableFuture<Long> result = copyFootprint.isEmpty() || isObsolete() ? completedFuture(0L) : commitMove();
         return result.whenComplete((_, _) -> log.catalog().getSegments().addFootprint(copyFootprint.toLongArray(), -1));
     }
 
-    /** Copies the source extents from {@code startIndex} on, about {@link #STEP_BYTES} at a time. */
-    private CompletableFuture<Boolean> copyExtents(ExtentMap extents, int startIndex) {
-        ExtentMap selected = ExtentMap.EMPTY;
-        int index = startIndex;
-        for (; index < extents.getCount() && selected.getSizeBytes() < STEP_BYTES; index++) {
-            if (sourceSegments.contains(Addresses.getSegment(extents.getAddress(index)))) {
-                selected = selected.appendExtent(extents.getAddress(index), extents.getLength(index));
-            }
+    private CompletableFuture<Long> commitMove() {
+        if (entry instanceof Sealed sealed) {
+            return log.indexCommitter()
+                    .commitIndex(
+                            entry.serialNumber(),
+                            new ChunkId(sealed.seal().getFileId(), sealed.seal().getChunkIndex()),
+                            sealed.seal().getVersion(),
+                            extents.moveExtents(move.build()),
+                            requireNonNull(sealedPackets));
         }
-        if (selected.getCount() == 0) {
-            return completedFuture(true);
-        }
-        ExtentMap step = selected;
-        int nextIndex = index;
-        return runInBackground(() -> readExtents(step))
-                .thenCompose(bytes -> log.writer().writeBlob(bytes, true))
-                .thenCompose(address -> {
-                    recordCopy(step, address);
-                    return copyExtents(extents, nextIndex);
-                });
+        return log.writer().writeRecord(entry.createRecord().setMove(move));
     }
 
     private void recordCopy(ExtentMap step, long address) {
@@ -84,17 +147,5 @@ final class ReplicaMover {
         int segment = Addresses.getSegment(address);
         copyFootprint.add(Addresses.createAddress(segment, step.getSizeBytes()));
         log.catalog().getSegments().addLiveBytes(segment, step.getSizeBytes());
-    }
-
-    private ByteBuffer readExtents(ExtentMap step) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate((int) step.getSizeBytes());
-        try (var reader = new ExtentReader(log.attachedDisk().disk(), step)) {
-            reader.readBytes(bytes, 0);
-        }
-        return bytes.clear();
-    }
-
-    private <T> CompletableFuture<T> runInBackground(DiskTasks.Task<T> task) {
-        return DiskTasks.submitTask(log.attachedDisk().backgroundExecutor(), log.loop(), task);
     }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,24 +25,24 @@ final class SpaceReclaimer {
     /** While deletions go on, compaction waits up to this many steps: it would copy replicas that are about to go. */
     private static final int MAX_POSTPONEMENT_COUNT = 120;
 
-    /** Space is low when less than this share of the disk is free. */
-    private static final double LOW_SPACE_FRACTION = 0.1;
-
-    private record Space(long availableBytes, long capacityBytes) {}
+    /** The same while the defragmenter moves replicas, which empties the same segments without delaying flushes. */
+    private static final int MAX_DEFRAGMENTATION_POSTPONEMENT_COUNT = 1200;
 
     private final OpenLog log;
     private final Disk disk;
     private final Checkpointer checkpointer;
     private final Compactor compactor;
+    private final BooleanSupplier isDefragmenting;
     private boolean isRunning;
     private boolean hasNewDeletion;
     private int postponementCount;
 
-    SpaceReclaimer(OpenLog log, Checkpointer checkpointer, Compactor compactor) {
+    SpaceReclaimer(OpenLog log, Checkpointer checkpointer, Compactor compactor, BooleanSupplier isDefragmenting) {
         this.log = log;
         this.disk = log.attachedDisk().disk();
         this.checkpointer = checkpointer;
         this.compactor = compactor;
+        this.isDefragmenting = isDefragmenting;
     }
 
     void start() {
@@ -105,11 +106,7 @@ final class SpaceReclaimer {
             log.writer().endSegment();
             return completedFuture(true);
         }
-        return DiskTasks.submitTask(
-                        log.attachedDisk().backgroundExecutor(),
-                        log.loop(),
-                        () -> new Space(disk.getAvailableBytes(), disk.getCapacityBytes()))
-                .thenCompose(space -> compactSegments(space, isDeleting));
+        return DiskSpace.fetchSpace(log).thenCompose(space -> compactSegments(space, isDeleting));
     }
 
     private CompletableFuture<Boolean> deleteSegments(List<Segment> segments) {
@@ -124,13 +121,14 @@ final class SpaceReclaimer {
                 });
     }
 
-    private CompletableFuture<Boolean> compactSegments(Space space, boolean isDeleting) {
-        boolean isSpaceLow = space.availableBytes() < space.capacityBytes() * LOW_SPACE_FRACTION;
+    private CompletableFuture<Boolean> compactSegments(DiskSpace space, boolean isDeleting) {
+        boolean isSpaceLow = space.isLow();
         IntSet segments = compactor.selectSegments(space.availableBytes(), isSpaceLow);
         if (segments.isEmpty()) {
             return completedFuture(false);
         }
-        if (isDeleting && !isSpaceLow && postponementCount < MAX_POSTPONEMENT_COUNT) {
+        if ((isDeleting && !isSpaceLow && postponementCount < MAX_POSTPONEMENT_COUNT)
+                || (isDefragmenting.getAsBoolean() && postponementCount < MAX_DEFRAGMENTATION_POSTPONEMENT_COUNT)) {
             postponementCount++;
             return completedFuture(true);
         }

@@ -69,6 +69,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
                     .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
                             "replica of chunk %s has reached %d extents".formatted(getChunkId(), MAX_EXTENT_COUNT))));
         }
+        store.getDefragmenter().recordAppend();
         return log.writer().writePackets(serialNumber, position, packets, isCopy);
     }
 
@@ -90,7 +91,10 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
         return log.indexCommitter()
                 .commitIndex(serialNumber, getChunkId(), getVersion(), getExtents(), sealedIndex)
-                .thenApply(_ -> new SealedLogReplica(store, (Sealed) getEntry()));
+                .thenApply(_ -> {
+                    store.getDefragmenter().addReplica(getEntry());
+                    return new SealedLogReplica(store, (Sealed) getEntry());
+                });
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -184,6 +185,15 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     /**
+     * Verifies the next stored {@code packets} before {@link #loadInto}, which then does not read them. Returns whether
+     * all are intact; otherwise no further call may follow. One thread at a time may call it.
+     */
+    public final boolean preloadPackets(ByteBuffer packets) {
+        return PacketReader.addIntactPackets(indexBuilder, Unpooled.wrappedBuffer(packets), getChunkId())
+                == packets.remaining();
+    }
+
+    /**
      * Finds the verified prefix that an earlier process wrote, syncs it, and adds this replica to {@code inventory}. An
      * unreadable replica is left out, because an empty one would claim that the chunk has no packets.
      */
@@ -198,7 +208,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     private void loadPackets() throws IOException {
-        index = readStoredPackets(reader -> reader.scanPackets(reader.file().getSize()));
+        index = readStoredPackets(
+                reader -> reader.continueScan(indexBuilder, reader.file().getSize()));
         durable = index.extent();
         try {
             if (index.packetBytes() > 0) {

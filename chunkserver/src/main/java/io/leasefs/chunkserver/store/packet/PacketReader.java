@@ -18,22 +18,31 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     /** Indexes the longest prefix of intact, consecutive packets within the first {@code limitBytes}. */
     public PacketIndex scanPackets(long limitBytes) throws IOException {
-        var builder = new PacketIndexBuilder();
-        boolean hasMore = limitBytes > 0;
+        return continueScan(new PacketIndexBuilder(), limitBytes);
+    }
+
+    /** Does what {@link #scanPackets} does, but reads only what follows the packets in {@code builder}. */
+    PacketIndex continueScan(PacketIndexBuilder builder, long limitBytes) throws IOException {
+        boolean hasMore = limitBytes > builder.getPacketBytes();
         while (hasMore) {
             long remainingBytes = limitBytes - builder.getPacketBytes();
             ByteBuf buffer = readBuffer(builder.getPacketBytes(), (int) Math.min(remainingBytes, SCAN_BUFFER_BYTES));
             try {
-                int index = 0;
-                while (isIntact(buffer, index) && builder.addPacket(buffer, index)) {
-                    index += Packets.getPacketLength(buffer, index);
-                }
-                hasMore = index > 0 && remainingBytes > SCAN_BUFFER_BYTES;
+                hasMore = addIntactPackets(builder, buffer, chunkId) > 0 && remainingBytes > SCAN_BUFFER_BYTES;
             } finally {
                 buffer.release();
             }
         }
         return builder.buildIndex();
+    }
+
+    /** Adds the intact, consecutive packets at the start of {@code buffer} to {@code builder}, and returns their length. */
+    static int addIntactPackets(PacketIndexBuilder builder, ByteBuf buffer, ChunkId chunkId) {
+        int index = 0;
+        while (isIntact(buffer, index, chunkId) && builder.addPacket(buffer, index)) {
+            index += Packets.getPacketLength(buffer, index);
+        }
+        return index;
     }
 
     /** Implements {@link io.leasefs.chunkserver.store.StoredReplica#readPackets} with one read of the file. */
@@ -62,7 +71,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
         while (nextOffset < endOffset
-                && isIntact(buffer, endIndex)
+                && isIntact(buffer, endIndex, chunkId)
                 && Packets.getStartOffset(buffer, endIndex) == nextOffset) {
             nextOffset = Packets.getEndOffset(buffer, endIndex);
             endIndex += Packets.getPacketLength(buffer, endIndex);
@@ -82,14 +91,14 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
                 index += Packets.getPacketLength(buffer, index)) {
             if (Packets.getStartOffset(buffer, index) <= offset
                     && offset < Packets.getEndOffset(buffer, index)
-                    && isIntact(buffer, index)) {
+                    && isIntact(buffer, index, chunkId)) {
                 return index;
             }
         }
         return -1;
     }
 
-    private boolean isIntact(ByteBuf buffer, int index) {
+    private static boolean isIntact(ByteBuf buffer, int index, ChunkId chunkId) {
         if (index == buffer.writerIndex()) {
             return false;
         }

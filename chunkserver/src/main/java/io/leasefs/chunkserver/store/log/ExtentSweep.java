@@ -1,0 +1,132 @@
+package io.leasefs.chunkserver.store.log;
+
+import io.leasefs.chunkserver.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Reads the extents of many replicas in address order, and those of each replica in its own order. Nearby extents
+ * share one read, so interleaved flushes cost a pass over the log instead of a seek each. One thread at a time uses it.
+ */
+final class ExtentSweep {
+    /** A hard disk transfers this much in about half the time of a seek. */
+    private static final int MAX_GAP_BYTES = 512 << 10;
+
+    /** Receives the extents of one replica. */
+    interface ExtentConsumer {
+        /** Returns whether it expects the next extent. {@code bytes} is a heap buffer that is valid during the call. */
+        boolean consumeExtent(ByteBuffer bytes);
+
+        /** The next extent is unreadable. No call follows. */
+        default void handleReadError(IOException error) {}
+    }
+
+    private static final class Cursor {
+        final ExtentMap extents;
+        final ExtentConsumer consumer;
+        int nextIndex;
+        boolean isCancelled;
+
+        Cursor(ExtentMap extents, ExtentConsumer consumer) {
+            this.extents = extents;
+            this.consumer = consumer;
+        }
+
+        long getNextAddress() {
+            return extents.getAddress(nextIndex);
+        }
+    }
+
+    private record Extent(Cursor cursor, long address, int length) {}
+
+    private final Disk disk;
+    private final int maxReadBytes;
+    private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::getNextAddress));
+
+    /** Only the read of a single extent may exceed {@code maxReadBytes}. */
+    ExtentSweep(Disk disk, int maxReadBytes) {
+        this.disk = disk;
+        this.maxReadBytes = maxReadBytes;
+    }
+
+    void addConsumer(ExtentMap extents, ExtentConsumer consumer) {
+        if (extents.getCount() > 0) {
+            cursors.add(new Cursor(extents, consumer));
+        }
+    }
+
+    void removeConsumer(ExtentConsumer consumer) {
+        cursors.removeIf(cursor -> cursor.consumer.equals(consumer));
+    }
+
+    boolean hasNextRange() {
+        return !cursors.isEmpty();
+    }
+
+    /** Reads one range of a segment, passes its extents to their consumers, and returns its length. Blocks. */
+    int readNextRange() {
+        return readRange(takeNextExtents());
+    }
+
+    private List<Extent> takeNextExtents() {
+        List<Extent> extents = new ArrayList<>();
+        long startAddress = cursors.element().getNextAddress();
+        long endAddress = startAddress;
+        while (!cursors.isEmpty()) {
+            Cursor cursor = cursors.element();
+            var extent = new Extent(cursor, cursor.getNextAddress(), cursor.extents.getLength(cursor.nextIndex));
+            long gapBytes = extent.address() - endAddress;
+            endAddress = extent.address() + extent.length();
+            if (!extents.isEmpty()
+                    && (gapBytes < 0 || gapBytes > MAX_GAP_BYTES || endAddress - startAddress > maxReadBytes)) {
+                break;
+            }
+            extents.add(extent);
+            cursors.remove();
+            if (++cursor.nextIndex < cursor.extents.getCount()) {
+                cursors.add(cursor);
+            }
+        }
+        return extents;
+    }
+
+    private int readRange(List<Extent> extents) {
+        long startAddress = extents.getFirst().address();
+        int length = (int) (extents.getLast().address() + extents.getLast().length() - startAddress);
+        try {
+            ByteBuffer bytes = ExtentReader.readBlob(disk, startAddress, length);
+            for (Extent extent : extents) {
+                ByteBuffer extentBytes = bytes.slice((int) (extent.address() - startAddress), extent.length());
+                if (!extent.cursor().isCancelled && !extent.cursor().consumer.consumeExtent(extentBytes)) {
+                    cancelCursor(extent.cursor());
+                }
+            }
+        } catch (IOException error) {
+            handleReadError(extents, error);
+        }
+        return length;
+    }
+
+    /** Repeats a shared read extent by extent, so that a bad sector affects only the replica that owns it. */
+    private void handleReadError(List<Extent> extents, IOException error) {
+        if (extents.size() == 1) {
+            cancelCursor(extents.getFirst().cursor());
+            extents.getFirst().cursor().consumer.handleReadError(error);
+            return;
+        }
+        for (Extent extent : extents) {
+            if (!extent.cursor().isCancelled) {
+                readRange(List.of(extent));
+            }
+        }
+    }
+
+    private void cancelCursor(Cursor cursor) {
+        cursor.isCancelled = true;
+        cursors.remove(cursor);
+    }
+}
