@@ -150,8 +150,7 @@ public final class FeedBenchmark {
 
         sleepUntil(originNanos);
         ProcessMonitor servers = new ProcessMonitor(serverPids);
-        ProcessMonitor client =
-                new ProcessMonitor(List.of(ProcessHandle.current().pid()));
+        ProcessMonitor client = ProcessMonitor.startForCurrentProcess();
         List<Future<Fault>> injections = faults.stream()
                 .map(fault ->
                         backgroundExecutor.submit(() -> fault.injectOnSchedule(originNanos, servers, serverProcesses)))

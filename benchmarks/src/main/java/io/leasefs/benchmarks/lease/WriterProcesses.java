@@ -3,6 +3,7 @@ package io.leasefs.benchmarks.lease;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.benchmarks.lease.WriterTable.Column;
 import io.leasefs.cli.cluster.Launcher;
+import io.leasefs.cli.cluster.ProcessSignals;
 import io.leasefs.cli.common.Deadline;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -72,9 +73,11 @@ public final class WriterProcesses implements AutoCloseable {
     }
 
     /** Sends SIGKILL, and waits for the processes to exit. */
-    void killProcesses() {
+    void killProcesses() throws IOException {
         processes.forEach(process -> process.toHandle().destroyForcibly());
-        processes.forEach(process -> process.onExit().join());
+        for (Process process : processes) {
+            ProcessSignals.waitForExit(process);
+        }
     }
 
     @Override

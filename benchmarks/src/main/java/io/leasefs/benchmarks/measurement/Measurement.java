@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.measurement;
 
+import org.HdrHistogram.Histogram;
+
 /**
  * The result of one operation that a number of threads repeated.
  *
@@ -14,4 +16,27 @@ public record Measurement(
         double operationsPerSecond,
         WaitSummary latency,
         double serverCores,
-        double clientCores) {}
+        double clientCores) {
+    /** Ends a measurement that began at {@code startNanos}. {@code latencies} are in microseconds. */
+    public static Measurement finishMeasurement(
+            String name,
+            int threadCount,
+            long startNanos,
+            long transferredBytes,
+            Histogram latencies,
+            ProcessMonitor servers,
+            ProcessMonitor client) {
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        servers.takeSample();
+        client.takeSample();
+        return new Measurement(
+                name,
+                threadCount,
+                seconds,
+                transferredBytes / seconds,
+                latencies.getTotalCount() / seconds,
+                WaitSummary.fromHistogram(latencies),
+                servers.getCpuNanos() / 1e9 / seconds,
+                client.getCpuNanos() / 1e9 / seconds);
+    }
+}

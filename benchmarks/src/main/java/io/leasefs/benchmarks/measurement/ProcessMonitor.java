@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,6 +21,10 @@ public final class ProcessMonitor {
     public ProcessMonitor(Collection<Long> pids) {
         addProcesses(pids);
         initialCpuNanos = sumCpuNanos();
+    }
+
+    public static ProcessMonitor startForCurrentProcess() {
+        return new ProcessMonitor(List.of(ProcessHandle.current().pid()));
     }
 
     public synchronized void addProcesses(Collection<Long> pids) {

@@ -5,13 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
-import io.leasefs.benchmarks.measurement.WaitSummary;
 import io.leasefs.benchmarks.store.FeedStore;
 import io.leasefs.benchmarks.stream.LoadDriver;
 import io.leasefs.benchmarks.stream.Scenario;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
@@ -91,21 +89,11 @@ public record NamespaceScenario(int clientCount, int concurrency, int maxFileCou
                 throws IOException, InterruptedException {
             System.err.println("Running " + name);
             var servers = new ProcessMonitor(serverProcesses.listPids());
-            var client = new ProcessMonitor(List.of(ProcessHandle.current().pid()));
+            var client = ProcessMonitor.startForCurrentProcess();
             long startNanos = System.nanoTime();
             Histogram latencies = pool.runClosedLoop(scenario.concurrency(), maxCount, maxDuration, operation);
-            double seconds = (System.nanoTime() - startNanos) / 1e9;
-            servers.takeSample();
-            client.takeSample();
-            results.accept(new Measurement(
-                    name,
-                    scenario.concurrency(),
-                    seconds,
-                    0,
-                    latencies.getTotalCount() / seconds,
-                    WaitSummary.fromHistogram(latencies),
-                    servers.getCpuNanos() / 1e9 / seconds,
-                    client.getCpuNanos() / 1e9 / seconds));
+            results.accept(Measurement.finishMeasurement(
+                    name, scenario.concurrency(), startNanos, 0, latencies, servers, client));
             return (int) latencies.getTotalCount();
         }
 

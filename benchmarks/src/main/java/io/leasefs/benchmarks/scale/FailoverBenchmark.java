@@ -94,13 +94,7 @@ public final class FailoverBenchmark {
                 - recoveredLeaseCount
                 - cluster.getLeaderStatus().getOpenFileCount();
         long prematureCount = cluster.auditor.getPrematureCount();
-        List<String> errors = new ArrayList<>(locations.getErrors());
-        if (prematureCount != 0) {
-            errors.add(prematureCount + " deletes and copies were issued before the view was complete");
-        }
-        if (lostLeaseCount != 0) {
-            errors.add(lostLeaseCount + " leases of live writers were recovered");
-        }
+
         double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
         long fileCount = cluster.namespace.getClosedFileCount();
         return new FailoverReport(
@@ -124,7 +118,18 @@ public final class FailoverBenchmark {
                 locations.getMismatchCount(),
                 cluster.auditor.getTermCount() - EXPECTED_TERM_COUNT,
                 lostLeaseCount,
-                errors);
+                listErrors(prematureCount, lostLeaseCount));
+    }
+
+    private List<String> listErrors(long prematureCount, long lostLeaseCount) {
+        List<String> errors = new ArrayList<>(locations.getErrors());
+        if (prematureCount != 0) {
+            errors.add(prematureCount + " deletes and copies were issued before the view was complete");
+        }
+        if (lostLeaseCount != 0) {
+            errors.add(lostLeaseCount + " leases of live writers were recovered");
+        }
+        return errors;
     }
 
     private void startWithLateServers() throws IOException, InterruptedException {

@@ -5,7 +5,6 @@ import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.benchmarks.measurement.StartTime;
-import io.leasefs.benchmarks.measurement.WaitSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -96,7 +95,7 @@ public record LoadDriver(
         Measurement observeRun(String name, List<Long> serverPids) throws IOException, InterruptedException {
             TimeUnit.NANOSECONDS.sleep(originNanos - System.nanoTime());
             var servers = new ProcessMonitor(serverPids);
-            var client = new ProcessMonitor(List.of(ProcessHandle.current().pid()));
+            var client = ProcessMonitor.startForCurrentProcess();
             return Parallel.runBeside(
                     () -> summarizeRun(name, servers, client),
                     faults,
@@ -108,19 +107,9 @@ public record LoadDriver(
             while (!runningWorkers.await(500, TimeUnit.MILLISECONDS)) {
                 servers.takeSample();
             }
-            double seconds = (System.nanoTime() - originNanos) / 1e9;
-            servers.takeSample();
-            client.takeSample();
             synchronized (this) {
-                return new Measurement(
-                        name,
-                        threadCount,
-                        seconds,
-                        transferredBytes / seconds,
-                        latencies.getTotalCount() / seconds,
-                        WaitSummary.fromHistogram(latencies),
-                        servers.getCpuNanos() / 1e9 / seconds,
-                        client.getCpuNanos() / 1e9 / seconds);
+                return Measurement.finishMeasurement(
+                        name, threadCount, originNanos, transferredBytes, latencies, servers, client);
             }
         }
 

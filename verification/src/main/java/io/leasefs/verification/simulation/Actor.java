@@ -120,7 +120,7 @@ abstract class Actor {
         return getClass().getSimpleName() + " on " + process.getHost() + " after " + lastCallName;
     }
 
-    /** The faults end long before a long timeout, so a client that has one must ride them out. */
+    /** The faults end long before a long timeout, so a client that has one must not fail because of them. */
     private void checkAvailability(String name, Object subject, LeaseFsException failure) {
         ErrorCode code = failure.getCode();
         checkInvariant(

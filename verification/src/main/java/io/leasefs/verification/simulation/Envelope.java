@@ -32,7 +32,7 @@ public record Envelope(
         return new StreamKey(connectionId, streamId);
     }
 
-    /** Returns whether the message carries nothing but a sign of life. */
+    /** Returns whether the message is only a heartbeat or the answer to one. */
     boolean isHeartbeat() {
         return switch (message) {
             case PipelineRequest request -> request.hasHeartbeat();

@@ -23,7 +23,7 @@ final class FaultSchedule {
     private final List<FaultTrigger> armedTriggers = new ArrayList<>();
     private final long meanGapNanos;
     private final long maxDurationNanos;
-    private final boolean sparesClients;
+    private final boolean excludesClients;
 
     FaultSchedule(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
         this.cluster = cluster;
@@ -35,7 +35,7 @@ final class FaultSchedule {
         triggers = drawSubset(FaultTrigger.values(), 0.4);
         meanGapNanos = scheduler.drawLogUniform(200_000_000, 4_000_000_000L);
         maxDurationNanos = scheduler.drawLogUniform(1_000_000_000, 30_000_000_000L);
-        sparesClients = scheduler.drawChance(0.25);
+        excludesClients = scheduler.drawChance(0.25);
         scheduler.writeTrace(
                 "faults %s at %s, every %d ms, for up to %d ms",
                 kinds, triggers, meanGapNanos / 1_000_000, maxDurationNanos / 1_000_000);
@@ -46,7 +46,7 @@ final class FaultSchedule {
     boolean canSilenceClients() {
         return kinds.stream().anyMatch(kind -> switch (kind) {
             case PARTITION, ONE_WAY_PARTITION, MESSAGE_STALLS, LOG_ISOLATION -> true;
-            case PAUSE, CONNECTION_RESET -> !sparesClients;
+            case PAUSE, CONNECTION_RESET -> !excludesClients;
             default -> false;
         });
     }
@@ -120,13 +120,13 @@ final class FaultSchedule {
                 scheduler.writeTrace("TRIGGER %s: %s", armedTriggers.remove(index), envelope);
                 // The message is either still in transit, or its receiver has just begun to act on it.
                 long delayNanos = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(50_000, 5_000_000);
-                injector.scheduleWhileActive(delayNanos, () -> injectAimedFault(envelope));
+                injector.scheduleWhileActive(delayNanos, () -> injectTriggeredFault(envelope));
                 return;
             }
         }
     }
 
-    private void injectAimedFault(Envelope envelope) {
+    private void injectTriggeredFault(Envelope envelope) {
 
         SimulatedNode source = cluster.getNode(envelope.source());
         SimulatedNode destination = cluster.getNode(envelope.destination());
@@ -145,9 +145,7 @@ final class FaultSchedule {
 
     /** Hits the writer and the members of a file's first open chunk, preferably one that involves {@code node}. */
     private void injectPipelineFaults(SimulatedNode node) {
-        List<FileInode> openFiles = cluster.listFiles().stream()
-                .filter(file -> !file.getOpenChunks().isEmpty())
-                .toList();
+        List<FileInode> openFiles = cluster.listFilesWithOpenChunks();
         List<FileInode> involvedFiles = openFiles.stream()
                 .filter(file ->
                         cluster.getMembers(file.getOpenChunks().getFirst()).contains(node))
@@ -165,7 +163,7 @@ final class FaultSchedule {
     private void injectRandomFault(SimulatedNode node) {
         List<FaultKind> applicableKinds =
                 kinds.stream().filter(kind -> kind.isApplicableTo(node)).toList();
-        if (!applicableKinds.isEmpty() && !(sparesClients && node instanceof SimulatedClient)) {
+        if (!applicableKinds.isEmpty() && !(excludesClients && node instanceof SimulatedClient)) {
             injector.injectFault(scheduler.drawElement(applicableKinds), node, drawDuration());
         }
     }

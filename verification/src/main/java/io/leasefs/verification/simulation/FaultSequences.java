@@ -61,9 +61,7 @@ final class FaultSequences {
      * other members stay away, often for long enough to be declared dead.
      */
     void isolateOldReplica() {
-        List<FileInode> files = cluster.listFiles().stream()
-                .filter(file -> !file.getOpenChunks().isEmpty())
-                .toList();
+        List<FileInode> files = cluster.listFilesWithOpenChunks();
         if (files.isEmpty()) {
             return;
         }

@@ -288,6 +288,12 @@ public final class SimulatedCluster {
                         listSealedReplicaHolders(new ChunkId(file.id(), index)).size() == Protocols.REPLICA_COUNT);
     }
 
+    List<FileInode> listFilesWithOpenChunks() {
+        return listFiles().stream()
+                .filter(file -> !file.getOpenChunks().isEmpty())
+                .toList();
+    }
+
     Optional<SimulatedNode> findLeaseHolder(FileInode file) {
         return Optional.ofNullable(file.lease()).map(lease -> clientsBySessionId.get(lease.sessionId()));
     }
