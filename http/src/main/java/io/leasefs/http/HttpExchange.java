@@ -31,9 +31,6 @@ import org.eclipse.jetty.util.thread.Scheduler;
 public final class HttpExchange {
     static final int BUFFER_BYTES = 64 << 10;
 
-    /** For a body of known length. A live stream, which is idle most of the time, holds the smaller buffer. */
-    static final int BULK_BUFFER_BYTES = 256 << 10;
-
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** How much of a failed request's body is discarded, for clients that read the status only after sending it. */
@@ -187,7 +184,7 @@ public final class HttpExchange {
     public void sendStream(int status, String contentType, long length, BodySource source) throws IOException {
         prepareResponse(status, contentType);
         response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
-        copyBody(source, length, length > BUFFER_BYTES ? BULK_BUFFER_BYTES : BUFFER_BYTES);
+        copyBody(source, length);
     }
 
     /** Sends status 200 at once, then all of {@code source} as it becomes available, and closes the connection. */
@@ -199,7 +196,7 @@ public final class HttpExchange {
             setHeader("Transfer-Encoding", "chunked");
         }
         Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
-        copyBody(source, Long.MAX_VALUE, BUFFER_BYTES);
+        copyBody(source, Long.MAX_VALUE);
     }
 
     /**
@@ -267,14 +264,14 @@ public final class HttpExchange {
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
     }
 
-    private void copyBody(BodySource source, long maxBytes, int bufferBytes) throws IOException {
+    private void copyBody(BodySource source, long maxBytes) throws IOException {
         RetainableByteBuffer pooledBuffer =
-                request.getComponents().getByteBufferPool().acquire(bufferBytes, true);
+                request.getComponents().getByteBufferPool().acquire(BUFFER_BYTES, true);
         ByteBuffer buffer = pooledBuffer.getByteBuffer();
         long remainingBytes = isHeadRequest() ? 0 : maxBytes;
         try {
             while (remainingBytes > 0
-                    && source.readBytes(buffer.clear().limit((int) Math.min(bufferBytes, remainingBytes))) >= 0) {
+                    && source.readBytes(buffer.clear().limit((int) Math.min(BUFFER_BYTES, remainingBytes))) >= 0) {
                 remainingBytes -= buffer.position();
                 statistics.sentBytes.add(buffer.position());
                 Content.Sink.write(response, false, buffer.flip());

@@ -11,7 +11,6 @@ import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
-import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -37,15 +36,12 @@ public final class HttpServer implements AutoCloseable {
     /** Holds a path of the maximum length with every byte percent-encoded. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
-    private static final int POOL_STEP_BYTES = 4 << 10;
-
     /** Sends the response of one request, or throws an {@link HttpStatusException} or a {@link LeaseFsException}. */
     public interface RequestHandler {
         void handleRequest(HttpExchange exchange) throws IOException;
     }
 
-    private final Server server =
-            new Server(null, null, new ArrayByteBufferPool(0, POOL_STEP_BYTES, HttpExchange.BULK_BUFFER_BYTES));
+    private final Server server = new Server();
     private final HttpStatistics statistics = new HttpStatistics();
     private final String name;
     private final RequestHandler handler;
