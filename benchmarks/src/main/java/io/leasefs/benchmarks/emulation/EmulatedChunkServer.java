@@ -1,8 +1,8 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.metadata.report.LogPositions;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
@@ -140,12 +140,12 @@ final class EmulatedChunkServer {
 
     void runCommand(EmulatedReportConnection connection, ReportCommand command) {
         observer.onCommand(command);
-        if (LogPositions.TERM_ORDER.compare(command.getTerm(), acceptedTerm) < 0) {
+        if (LogOrders.TERM_ORDER.compare(command.getTerm(), acceptedTerm) < 0) {
             connection.sendMessage(ReportMessage.newBuilder().setTermRejected(acceptedTerm));
             return;
         }
         acceptedTerm = command.getTerm();
-        seenPosition = Collections.max(List.of(seenPosition, command.getPosition()), LogPositions.POSITION_ORDER);
+        seenPosition = Collections.max(List.of(seenPosition, command.getPosition()), LogOrders.POSITION_ORDER);
         connection.acknowledgeTerm(acceptedTerm);
         command.getSealsList().forEach(this::sealReplica);
         List<FenceResult> fenceResults =

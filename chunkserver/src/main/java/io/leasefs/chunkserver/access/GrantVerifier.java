@@ -1,7 +1,7 @@
 package io.leasefs.chunkserver.access;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.volume.ServerState;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.GrantSigner;
@@ -77,7 +77,7 @@ public final class GrantVerifier {
                 .setGeneration(grant.getGeneration())
                 .setIndex(grant.getLogIndex())
                 .build();
-        return ServerState.POSITION_ORDER.compare(position, minPosition) < 0
+        return LogOrders.POSITION_ORDER.compare(position, minPosition) < 0
                 ? LeaseFsException.createFailure(ErrorCode.GRANT_EXPIRED, "the grant for file %d has expired", fileId)
                 : null;
     }

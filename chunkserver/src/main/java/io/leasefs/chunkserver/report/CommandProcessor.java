@@ -6,9 +6,9 @@ import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
-import io.leasefs.chunkserver.volume.ServerState;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.DeleteReplica;
@@ -75,7 +75,7 @@ public final class CommandProcessor {
     /** Handles a command that has a term. */
     void processCommand(ReportConnection connection, ReportCommand command) {
         LeaderTerm acceptedTerm = volumes.getState().acceptedTerm();
-        int termOrder = ServerState.TERM_ORDER.compare(command.getTerm(), acceptedTerm);
+        int termOrder = LogOrders.TERM_ORDER.compare(command.getTerm(), acceptedTerm);
         if (termOrder < 0) {
             connection.queueMessage(ReportMessage.newBuilder().setTermRejected(acceptedTerm));
             return;

@@ -3,7 +3,6 @@ package io.leasefs.metadata.access;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
-import io.leasefs.metadata.report.LogPositions;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.security.ClusterSecrets;
@@ -84,7 +83,7 @@ public final class AccessFilter {
         }
         if (request.hasListChunks() || request.hasAllocate()) {
             // Taken now: a revocation that is applied before the response must have a later position than the grant.
-            LogPosition position = LogPositions.getAppliedPosition(stateSupplier.get());
+            LogPosition position = stateSupplier.get().getAppliedPosition();
             requestHandler.accept(request, response -> callback.accept(addGrant(request, response, position)));
         } else if (request.hasGetStatus() && !(token.record().getCanRead() && token.coversAllPaths())) {
             requestHandler.accept(request, response -> callback.accept(restrictStatus(response)));

@@ -1,7 +1,8 @@
 package io.leasefs.metadata.image;
 
 import com.google.common.primitives.Longs;
-import java.util.zip.CRC32C;
+import io.leasefs.protocol.Crc32c;
+import java.nio.ByteBuffer;
 
 /**
  * The framing of an image: {@code u64 MAGIC, u32 VERSION}, then blocks of {@code u32 length, u32 checksum, bytes}.
@@ -20,9 +21,6 @@ final class ImageFormat {
 
     /** Covers the block's position too, so that a missing, repeated or moved block is detected. */
     static int computeChecksum(long blockIndex, byte[] block) {
-        var checksum = new CRC32C();
-        checksum.update(Longs.toByteArray(blockIndex));
-        checksum.update(block);
-        return (int) checksum.getValue();
+        return Crc32c.computeChecksum(ByteBuffer.wrap(Longs.toByteArray(blockIndex)), ByteBuffer.wrap(block));
     }
 }

@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SessionGrant;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class MetadataState {
     private final Namespace namespace;
     private final FileEditor fileEditor;
     private final TrashEditor trashEditor;
+    private final NamespaceLoader namespaceLoader;
     private final Retention retention;
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
@@ -55,6 +57,7 @@ public final class MetadataState {
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         fileEditor = new FileEditor(namespace, idAllocator);
         trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
+        namespaceLoader = new NamespaceLoader(namespace, idAllocator, trashEditor);
         retention = new Retention(namespace);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
@@ -68,13 +71,13 @@ public final class MetadataState {
                         .setNextInodeId(Inode.ROOT_ID + 1)
                         .setNextSessionId(1))
                 .build());
-        state.namespace.loadInode(new DirectoryInode(Inode.ROOT_ID, Inode.NO_PARENT_ID, "", 0));
+        state.namespaceLoader.loadInode(new DirectoryInode(Inode.ROOT_ID, Inode.NO_PARENT_ID, "", 0));
         return state;
     }
 
     public void loadBlock(DecodedBlock block) {
         block.sessions().forEach(sessions::loadSession);
-        block.inodes().forEach(namespace::loadInode);
+        block.inodes().forEach(namespaceLoader::loadInode);
     }
 
     public void finishLoading() {
@@ -82,7 +85,7 @@ public final class MetadataState {
                 namespace.getInode(Inode.ROOT_ID) instanceof DirectoryInode root
                         && root.parentId() == Inode.NO_PARENT_ID,
                 "the root is not a directory without a parent");
-        namespace.rebuildIndexes();
+        namespaceLoader.rebuildIndexes();
     }
 
     public StateSnapshot takeSnapshot() {
@@ -117,6 +120,13 @@ public final class MetadataState {
     /** Returns the index of the last applied entry. While an entry is applied, it is that entry's index. */
     public long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    public LogPosition getAppliedPosition() {
+        return LogPosition.newBuilder()
+                .setGeneration(idAllocator.getGeneration())
+                .setIndex(appliedIndex)
+                .build();
     }
 
     public Namespace getNamespace() {

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.namespace;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.leasefs.protocol.wire.ErrorCode.ALREADY_EXISTS;
 import static io.leasefs.protocol.wire.ErrorCode.DIRECTORY_NOT_EMPTY;
 import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
@@ -16,7 +15,6 @@ import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeletionCause;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Supplier;
@@ -303,57 +301,13 @@ public final class Namespace {
         }
     }
 
-    /** Adds an inode from an image. {@link #rebuildIndexes} must follow the last one. */
-    void loadInode(Inode inode) {
-        checkArgument(inodes.findInode(inode.id()) == null, "inode id %s occurs twice", inode.id());
-        // Linking now overlaps with the decoding of later blocks. Only a moved inode can precede its parent.
-        if (followsParent(inode)) {
-            linkLoadedInode(inode);
-        }
-        switch (inode) {
-            case FileInode file -> putFile(file);
-            case DirectoryInode directory -> putDirectory(directory);
-            case TrashEntry entry -> putTrashEntry(entry);
-        }
+    Iterator<Inode> iterateInodes() {
+        return inodes.iterateInodes();
     }
 
-    /** Links the remaining loaded inodes, and throws unless all form trees. */
-    void rebuildIndexes() {
-        trashEditor.get().checkEntries();
-        var rootedDirectoryIds = new LongOpenHashSet();
-        inodes.iterateInodes().forEachRemaining(inode -> {
-            checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
-            if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
-                detachedDirectoryIds.add(getDirectory(inode.id()).id());
-            } else if (inode.parentId() != Inode.NO_PARENT_ID
-                    && inode.parentId() != Inode.TRASH_PARENT_ID
-                    && !followsParent(inode)) {
-                linkLoadedInode(inode);
-            }
-            if (inode instanceof DirectoryInode) {
-                checkAncestors(inode, rootedDirectoryIds);
-            }
-        });
-    }
-
-    private static boolean followsParent(Inode inode) {
-        return inode.parentId() > 0 && inode.parentId() < inode.id();
-    }
-
-    private void linkLoadedInode(Inode inode) {
-        long siblingId = getDirectory(inode.parentId()).childIds().putChild(inode.name(), inode.id());
-        checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
-    }
-
-    /** Refuses a cycle, on which every walk to the root would hang. Each directory is visited once in all. */
-    private void checkAncestors(Inode directory, LongOpenHashSet rootedDirectoryIds) {
-        var ancestorIds = new LongOpenHashSet(4);
-        for (Inode ancestor = directory;
-                ancestor.parentId() > 0 && !rootedDirectoryIds.contains(ancestor.id());
-                ancestor = getInode(ancestor.parentId())) {
-            checkArgument(ancestorIds.add(ancestor.id()), "directory %s is its own ancestor", ancestor.id());
-        }
-        rootedDirectoryIds.addAll(ancestorIds);
+    /** Queues a directory without a parent for {@link #reclaimInodes}. */
+    void markDetached(DirectoryInode directory) {
+        detachedDirectoryIds.add(directory.id());
     }
 
     /** Removes a file, or detaches a tree, that no directory or trash entry refers to. */
@@ -420,7 +374,7 @@ public final class Namespace {
         return inodes.findInode(directory.childIds().findId(name));
     }
 
-    private DirectoryInode getDirectory(long id) {
+    DirectoryInode getDirectory(long id) {
         return (DirectoryInode) getInode(id);
     }
 

@@ -94,9 +94,8 @@ public final class CommandSender {
         if (command == null) {
             return;
         }
-        stream.sendCommand(command.setTerm(term)
-                .setPosition(LogPositions.getAppliedPosition(state))
-                .build());
+        stream.sendCommand(
+                command.setTerm(term).setPosition(state.getAppliedPosition()).build());
     }
 
     private static int countItems(ReportCommand.Builder command) {

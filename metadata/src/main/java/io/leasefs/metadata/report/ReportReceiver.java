@@ -1,11 +1,10 @@
 package io.leasefs.metadata.report;
 
-import static io.leasefs.metadata.report.LogPositions.POSITION_ORDER;
-
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -53,8 +52,10 @@ public final class ReportReceiver {
     private final ReplicaIndex replicas;
 
     /** The streams whose first held message waits for the log, in the order of that message's position. */
-    private final SetMultimap<LogPosition, ReportStream> streamsAwaitingLog =
-            MultimapBuilder.treeKeys(POSITION_ORDER).linkedHashSetValues().build();
+    private final SetMultimap<LogPosition, ReportStream> streamsAwaitingLog = MultimapBuilder.treeKeys(
+                    LogOrders.POSITION_ORDER)
+            .linkedHashSetValues()
+            .build();
 
     private final SlicePuller slicePuller = new SlicePuller();
     private ReportListener listener = ReportListener.FOLLOWER;
@@ -203,7 +204,7 @@ public final class ReportReceiver {
     }
 
     private boolean isAhead(LogPosition position) {
-        return POSITION_ORDER.compare(position, LogPositions.getAppliedPosition(state)) > 0;
+        return LogOrders.POSITION_ORDER.compare(position, state.getAppliedPosition()) > 0;
     }
 
     private void drainMessages(ReportStream stream) {

@@ -10,7 +10,6 @@ import io.leasefs.metadata.repair.RepairManager;
 import io.leasefs.metadata.report.CommandSender;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
-import io.leasefs.metadata.report.LogPositions;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportStream;
@@ -18,6 +17,7 @@ import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerMonitor;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -231,7 +231,7 @@ final class StorageLeader implements ReportListener {
 
     @Override
     public void onTermRejected(ReportStream stream, LeaderTerm acceptedTerm) {
-        if (LogPositions.TERM_ORDER.compare(acceptedTerm, scope.term()) > 0) {
+        if (LogOrders.TERM_ORDER.compare(acceptedTerm, scope.term()) > 0) {
             lossGuard.recordEvidence(
                     acceptedTerm.getGeneration(),
                     "chunk server %s has accepted term %d of generation %d, and this leader has term %d of generation %d"

@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.ProcessSignals;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.transport.EventLoopPool;
@@ -40,7 +41,7 @@ class ConnectionLimitTest {
             Process server = builder.redirectErrorStream(true)
                     .redirectOutput(directory.resolve("server.log").toFile())
                     .start();
-            resources.register(() -> server.destroyForcibly().onExit().join());
+            resources.register(() -> ProcessSignals.waitForExit(server.destroyForcibly()));
             ClientConfig config = ClientConfig.load(cluster.getClientConfigFile());
             var loops = new EventLoopPool("client", 1);
             resources.register(loops::close);

@@ -3,11 +3,11 @@ package io.leasefs.chunkserver.store.log;
 import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.wire.Checkpoint;
+import io.leasefs.protocol.Crc32c;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,7 @@ final class CheckpointFiles {
 
     static void writeCheckpoint(Disk disk, Checkpoint checkpoint) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(checkpoint.toByteArray());
-        ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES).putInt(0, computeChecksum(content));
+        ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES).putInt(0, Crc32c.computeChecksum(content));
         for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
             try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
                 file.appendDurably(0, checksum.duplicate(), content.duplicate());
@@ -59,13 +59,6 @@ final class CheckpointFiles {
         return checkpoints;
     }
 
-    /** Returns the CRC32C of the remaining bytes, and leaves the position unchanged. */
-    static int computeChecksum(ByteBuffer bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes.duplicate());
-        return (int) checksum.getValue();
-    }
-
     private static Checkpoint readCheckpoint(DiskFile file) throws IOException {
         long sizeBytes = file.getSize();
         if (sizeBytes <= Integer.BYTES || sizeBytes > MAX_FILE_BYTES) {
@@ -73,7 +66,7 @@ final class CheckpointFiles {
         }
         ByteBuffer bytes = ByteBuffer.allocate((int) sizeBytes);
         file.readBytes(bytes, 0);
-        if (bytes.clear().getInt() != computeChecksum(bytes)) {
+        if (bytes.clear().getInt() != Crc32c.computeChecksum(bytes)) {
             throw new IOException("the file fails its CRC32C");
         }
         return Checkpoint.parseFrom(bytes);

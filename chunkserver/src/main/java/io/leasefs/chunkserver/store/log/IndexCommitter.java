@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Crc32c;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +32,7 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
                 .setVersion(version)
                 .setFragmentCount(sealedExtents.countFragments())
                 .setIndexLength(index.remaining())
-                .setIndexChecksum(CheckpointFiles.computeChecksum(index));
+                .setIndexChecksum(Crc32c.computeChecksum(index));
         return holdFootprint(
                 extents.computeFootprint(), writer.writeBlob(index, false).thenCompose(indexAddress -> {
                     long[] footprint = sealedExtents

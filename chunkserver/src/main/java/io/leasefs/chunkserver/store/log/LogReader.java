@@ -12,6 +12,7 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Crc32c;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -135,7 +136,7 @@ final class LogReader {
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
         try {
             ByteBuffer bytes = ExtentReader.readBlob(disk, seal.getIndexAddress(), seal.getIndexLength());
-            if (CheckpointFiles.computeChecksum(bytes) != seal.getIndexChecksum()) {
+            if (Crc32c.computeChecksum(bytes) != seal.getIndexChecksum()) {
                 throw new IOException("the index fails its CRC32C");
             }
             SealedIndex index = SealedIndex.parseFrom(bytes);

@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
+import io.leasefs.protocol.Crc32c;
 import io.leasefs.verification.fuzz.Checksums;
 import io.leasefs.verification.fuzz.FuzzInput;
 import io.leasefs.verification.fuzz.MessageMutator;
@@ -81,7 +82,7 @@ public final class LogStoreMutator {
         try (DiskFile file = openSegment(disk, seal.getIndexAddress())) {
             seal.setIndexAddress(Addresses.createAddress(Addresses.getSegment(seal.getIndexAddress()), file.getSize()))
                     .setIndexLength(bytes.remaining())
-                    .setIndexChecksum(CheckpointFiles.computeChecksum(bytes));
+                    .setIndexChecksum(Crc32c.computeChecksum(bytes));
             file.writeBytes(file.getSize(), bytes);
             file.sync();
         }
