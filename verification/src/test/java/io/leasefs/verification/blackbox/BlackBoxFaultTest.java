@@ -45,12 +45,17 @@ class BlackBoxFaultTest {
         ClusterSettings settings = ClusterSettings.DEFAULT
                 .withMetadataServerCount(1)
                 .withChunkServerCount(3)
+                .withGatewayCount(1)
                 .withLeaseTimeout(Duration.ofSeconds(3));
         try (LocalCluster cluster = LocalCluster.startTemporary(directory, settings)) {
             String config = " --config " + cluster.getClientConfigFile();
-            runFaultTest(0, "load --seed 3 --clients 2 --duration 5s --fault-command true" + config);
+            runFaultTest(
+                    0,
+                    "load --seed 3 --clients 2 --duration 5s --fault-command true --hadoop --tokens-and-trash"
+                            + " --gateway " + cluster.findGatewayUrl().orElseThrow() + config);
             assertThat(runFaultTest(1, "check --min-successes 0")).contains("NOT_RECOVERED");
-            assertThat(runFaultTest(0, "verify --min-successes 0" + config)).contains("No violation");
+            assertThat(runFaultTest(0, "verify --min-successes 0" + config))
+                    .contains("No violation", "hadoop=", "http=");
 
             try (var client = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
                 client.deletePath(client.listDirectory("/").getFirst().path(), true);
