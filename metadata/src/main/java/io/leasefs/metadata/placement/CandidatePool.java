@@ -72,7 +72,7 @@ final class CandidatePool<C extends PlacementCandidate> {
         return group.get(random.nextInt(group.size()));
     }
 
-    private static double computeCost(PlacementCandidate candidate) {
+    static double computeCost(PlacementCandidate candidate) {
         return (candidate.getWriteLoad() + 1.0) / Math.max(candidate.getAvailableFraction(), MIN_AVAILABLE_FRACTION);
     }
 }

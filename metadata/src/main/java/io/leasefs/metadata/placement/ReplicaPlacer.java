@@ -9,18 +9,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The placement policy: which servers get a new replica, and which one gives up a surplus replica. */
 public final class ReplicaPlacer<C extends PlacementCandidate> {
+    /** In a smaller cluster most pairs of servers are connected anyway. */
+    private static final int MIN_SERVERS_FOR_SUCCESSORS = 16;
+
+    /** A preferred successor gives way to a random server whose cost is lower by more than this factor. */
+    private static final double MAX_SUCCESSOR_COST_RATIO = 1.5;
+
     private final CandidatePool<C> pool;
+    private final SuccessorRings<C> successorRings;
     private final List<C> candidates;
 
     /** @param candidates the servers that can store a new replica now */
     public ReplicaPlacer(List<C> candidates) {
         this.candidates = candidates;
         pool = new CandidatePool<>(candidates);
+        successorRings = new SuccessorRings<>(candidates);
     }
 
     public boolean canPlacePipeline() {
@@ -36,13 +45,23 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
      *
      * @param domainLookup returns the failure domain of a storage id, or the empty string
      */
-    public List<C> placePipeline(AllocatePipeline request, LongFunction<String> domainLookup, RandomGenerator random) {
+    public List<C> placePipeline(
+            AllocatePipeline request, LongFunction<String> domainLookup, long wallClockMillis, RandomGenerator random) {
         var constraints = new PipelineConstraints(request, domainLookup);
         List<C> members = new ArrayList<>(Protocols.REPLICA_COUNT);
+        ToIntFunction<C> penaltyFunction = candidate -> constraints.computePenalty(candidate, members);
         while (members.size() < Protocols.REPLICA_COUNT) {
             // A small pool is searched in full, and a large one cannot yield the two excluded servers in every sample.
-            members.add(requireNonNull(
-                    pool.selectCandidate(random, candidate -> constraints.computePenalty(candidate, members))));
+            C member = requireNonNull(pool.selectCandidate(random, penaltyFunction));
+            if (!members.isEmpty() && candidates.size() >= MIN_SERVERS_FOR_SUCCESSORS) {
+                double maxCost = MAX_SUCCESSOR_COST_RATIO * CandidatePool.computeCost(member);
+                member = successorRings.listSuccessors(members.getLast(), wallClockMillis).stream()
+                        .filter(successor -> penaltyFunction.applyAsInt(successor) == 0
+                                && CandidatePool.computeCost(successor) <= maxCost)
+                        .min(Comparator.comparingDouble(CandidatePool::computeCost))
+                        .orElse(member);
+            }
+            members.add(member);
         }
         return members;
     }

@@ -22,7 +22,8 @@ final class PipelineAllocator {
         this.chunkSizeBytes = chunkSizeBytes;
     }
 
-    Pipeline allocatePipeline(AllocatePipeline request, RandomGenerator random) throws LeaseFsException {
+    Pipeline allocatePipeline(AllocatePipeline request, long wallClockMillis, RandomGenerator random)
+            throws LeaseFsException {
         if (request.getOpenPipelinesCount() > Protocols.MAX_OPEN_CHUNKS
                 || request.getSuspectStorageIdsCount() > MAX_SUSPECT_COUNT) {
             throw LeaseFsException.create(
@@ -36,7 +37,7 @@ final class PipelineAllocator {
             throw createShortageError();
         }
         Pipeline.Builder pipeline = Pipeline.newBuilder();
-        for (ServerState member : placer.placePipeline(request, this::findFailureDomain, random)) {
+        for (ServerState member : placer.placePipeline(request, this::findFailureDomain, wallClockMillis, random)) {
             member.recordAssignment();
             pipeline.addMembers(member.getHello().getEndpoint());
         }

@@ -143,7 +143,7 @@ public final class StorageManager {
 
     /** Picks the members of a new chunk. The caller has checked the lease. */
     public Pipeline allocatePipeline(AllocatePipeline request) throws LeaseFsException {
-        return allocator.allocatePipeline(request, loop.getRandom());
+        return allocator.allocatePipeline(request, loop.getWallClockMillis(), loop.getRandom());
     }
 
     /** Returns the locations of a nonempty sealed chunk, in the order of {@code SealedChunk.locations}. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlacerTest {
     private final SplittableRandom random = new SplittableRandom(1);
+    private long wallClockMillis;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 6, 2500})
@@ -107,6 +110,49 @@ class ReplicaPlacerTest {
     }
 
     @Test
+    void reusesFewConnectionsEvenAfterLossOfDomain() {
+        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        Set<List<Server>> links = collectLinks(servers, 4000);
+        assertThat(links).hasSizeLessThan(8 * servers.size());
+
+        List<Server> survivors = servers.stream()
+                .filter(server -> !server.domain.equals("rack-0"))
+                .toList();
+        Set<List<Server>> laterLinks = collectLinks(survivors, 300);
+
+        laterLinks.removeAll(links);
+        assertThat(laterLinks).hasSizeLessThan(100);
+    }
+
+    @Test
+    void spreadsEachServersChunksOverTheClusterWithinADay() {
+        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        Set<List<Server>> links = new HashSet<>();
+
+        for (int minute = 0; minute < 24 * 60; minute++) {
+            wallClockMillis = minute * 60_000L;
+            links.addAll(collectLinks(servers, 50));
+        }
+
+        assertThat(links)
+                .filteredOn(link -> link.getFirst().equals(servers.getFirst()))
+                .hasSizeGreaterThan(150);
+    }
+
+    /** Places pipelines, and returns their pairs of consecutive members. */
+    private Set<List<Server>> collectLinks(List<Server> servers, int pipelineCount) {
+        var placer = new ReplicaPlacer<>(servers);
+        Set<List<Server>> links = new HashSet<>();
+        for (int attempt = 0; attempt < pipelineCount; attempt++) {
+            List<Server> members =
+                    placer.placePipeline(AllocatePipeline.getDefaultInstance(), _ -> "", wallClockMillis, random);
+            members.forEach(server -> server.writeLoad++);
+            links.addAll(List.of(members.subList(0, 2), members.subList(1, 3)));
+        }
+        return links;
+    }
+
+    @Test
     void copyPrefersNewDomainToFreeServerAndAvoidsSuspects() {
         List<Server> servers = createServers(6, index -> "rack-" + index % 3);
         var placer = new ReplicaPlacer<>(servers);
@@ -129,7 +175,8 @@ class ReplicaPlacerTest {
 
     private List<Server> placePipeline(List<Server> servers, AllocatePipeline.Builder request) {
         return new ReplicaPlacer<>(servers)
-                .placePipeline(request.build(), storageId -> servers.get((int) storageId - 1).domain, random);
+                .placePipeline(
+                        request.build(), storageId -> servers.get((int) storageId - 1).domain, wallClockMillis, random);
     }
 
     private static Pipeline encodePipeline(List<Server> members) {
