@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class ReportService {
     private static final Logger LOG = LoggerFactory.getLogger(ReportService.class);
     private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(50);
-    private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
+    private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
 
     final EventLoop loop;
     final Network network;
@@ -125,7 +125,10 @@ public final class ReportService {
         }
     }
 
-    /** Reconnects to one metadata server, with exponential backoff and jitter. */
+    /**
+     * Reconnects to one metadata server, with jitter. Only the first retry is quick: each takes milliseconds of the
+     * loop that carries the flushes, and a process that has refused one needs a second to restart.
+     */
     private final class MetadataPeer {
         private final String address;
         private @Nullable ReportConnection connection;
@@ -155,7 +158,7 @@ public final class ReportService {
                 LOG.warn("No report connection to metadata server {}: {}", address, reason);
                 reconnectDelayNanos = MIN_RECONNECT_DELAY.toNanos();
             } else {
-                reconnectDelayNanos = Math.min(2 * reconnectDelayNanos, MAX_RECONNECT_DELAY.toNanos());
+                reconnectDelayNanos = MAX_RECONNECT_DELAY.toNanos();
             }
             connection = null;
             loop.schedule(loop.getRandom().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos), this::connect);
