@@ -21,6 +21,7 @@ final class CopyWindow {
     private int size = MIN_SIZE;
     private long baselineNanos;
     private boolean hasLimitedCopies;
+    private boolean hadLimitedCopies;
 
     /** Returns whether another copy may start beside {@code activeCount} others. */
     boolean tryAdmitCopy(int activeCount) {
@@ -39,10 +40,14 @@ final class CopyWindow {
         }
         if (p90Nanos > 2 * baselineNanos + LATENCY_MARGIN_NANOS) {
             size /= 2;
-        } else {
-            size += hasLimitedCopies ? size / 2 : -size / 8;
+        } else if (!hasLimitedCopies) {
+            size -= size / 8;
+        } else if (hadLimitedCopies || samples.length == 0) {
+            // Not at the first update: the effect of the first copies takes a flush and a heartbeat to arrive.
+            size += size / 2;
         }
         size = Math.max(minSize, size);
+        hadLimitedCopies = hasLimitedCopies;
         hasLimitedCopies = false;
     }
 }
