@@ -41,8 +41,8 @@ public final class Protocols {
     /** The longest range of one read request. */
     public static final int MAX_READ_BYTES = 1 << 20;
 
-    /** The most packet bytes, headers included, that a write stream may have sent but unacknowledged. */
-    public static final int STREAM_WINDOW_BYTES = 8 << 20;
+    /** The most packet bytes that a write stream may have sent but unacknowledged: 8 MiB, and their headers. */
+    public static final int STREAM_WINDOW_BYTES = (8 << 20) + (16 << 10);
 
     /** The most chunks of one file that are not yet part of its sealed prefix and not sealed empty. */
     public static final int MAX_OPEN_CHUNKS = 256;

@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
 public final class SuspectList {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long FAILURE_SCORE = 1L << 32;
+    private static final long REPEATED_DELAY_SCORE = 3L * Protocols.REPLICA_COUNT;
 
     private record Suspicion(long score, long startNanos) {}
 
@@ -75,6 +76,11 @@ public final class SuspectList {
             }
             return score;
         }
+    }
+
+    /** Returns whether {@code server} has failed, or was the only late member three times without a response since. */
+    public boolean isRepeatedlyLate(ServerEndpoint server) {
+        return getScore(List.of(server)) >= REPEATED_DELAY_SCORE;
     }
 
     /** Returns the failed servers, and the late ones with more than half of the highest score. */

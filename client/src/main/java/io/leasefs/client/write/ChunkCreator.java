@@ -14,7 +14,6 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
-import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -294,7 +293,7 @@ final class ChunkCreator {
         }
 
         @Override
-        public void onAcknowledged(WriterChunk acknowledgedChunk, Progress progress) {
+        public void onAcknowledged(WriterChunk acknowledgedChunk) {
             // Nothing has been sent to a chunk that is not logged.
         }
 

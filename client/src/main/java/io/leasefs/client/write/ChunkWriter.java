@@ -4,7 +4,6 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.metadata.Session;
 import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.ClientLoop;
-import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -12,10 +11,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseGrant;
-import io.leasefs.protocol.wire.Progress;
-import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves one stream's packets through its chunks. A pipeline is never repaired: when the active chunk is full, broken
  * or late, the writer resends from the first unacknowledged packet into a reserved chunk. Every event ends in {@link
- * #advance}, which derives the next steps from the state. Confined to the group's loop.
+ * #advanceStream}, which derives the next steps from the state. Confined to the group's loop.
  */
 final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, ClientLoop.Operation {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
@@ -54,6 +50,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private final ChunkSealer sealer;
     private final ReservePolicy reservePolicy;
     private final SwitchPolicy switchPolicy;
+    private final PipelineMonitor monitor;
 
     /** Since the active pipeline last acknowledged, or was last given packets while it had none. */
     private final CappedStopwatch pipelineWait;
@@ -67,8 +64,6 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private WriteBuffer.State bufferState;
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
-    private boolean isActiveChunkLate;
-    private int reserveCountWhenLate;
     private int remainingDiversifyingChunkCount;
     private boolean isWaiting;
     private boolean isTickScheduled;
@@ -79,13 +74,15 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         this.lease = new WriterLease(session, grant.getLease());
         this.path = path;
         long chunkSizeBytes = session.getChunkSizeBytes();
-        this.buffer = new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advance, this::fail);
+        this.buffer =
+                new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advanceStream, this::fail);
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.chunks = new OpenChunks(group.getSuspects());
         this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), this);
-        this.sealer = new ChunkSealer(group, lease, chunks, window, this::advance, this::onAttemptFailed);
+        this.sealer = new ChunkSealer(group, lease, chunks, window, this::advanceStream, this::onAttemptFailed);
         this.reservePolicy = new ReservePolicy(chunkSizeBytes);
         this.switchPolicy = new SwitchPolicy(group.getAcknowledgementTimeout(), loop.getNanoTime());
+        this.monitor = new PipelineMonitor(group.getSuspects(), chunks, window, switchPolicy);
         this.pipelineWait = new CappedStopwatch(loop, TICK_NANOS);
         this.streamWait = new CappedStopwatch(loop, TICK_NANOS);
         this.bufferState = new WriteBuffer.State(grant.getLength(), false, false);
@@ -120,7 +117,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             }
         });
         isReserveRequested = true;
-        advance();
+        advanceStream();
     }
 
     void checkSession() {
@@ -175,7 +172,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     @Override
     public void onCreatorIdle() {
         switchIfLate();
-        advance();
+        advanceStream();
     }
 
     @Override
@@ -184,25 +181,32 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     }
 
     @Override
-    public void onAcknowledged(WriterChunk chunk, Progress progress) {
-        if (!chunk.equals(chunks.getActiveChunk()) || !window.acknowledgePackets(progress)) {
-            return;
+    public void onAcknowledged(WriterChunk chunk) {
+        if (chunk.equals(chunks.getActiveChunk()) && applyAcknowledgement(chunk)) {
+            switchPolicy.recordAcknowledgement(pipelineWait.getElapsedNanos());
+            restartPipelineWait();
+            advanceStream();
+        }
+    }
+
+    /** Applies the active chunk's latest acknowledgement, and returns whether it covers any packet in flight. */
+    private boolean applyAcknowledgement(WriterChunk chunk) {
+        if (!window.acknowledgePackets(chunk.getLastAcknowledgement())) {
+            return false;
         }
         chunk.recordAcknowledgement(window.getAcknowledgedOffset());
-        switchPolicy.recordAcknowledgement(pipelineWait.getElapsedNanos());
         reservePolicy.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
         group.getSuspects().recordResponse(chunk.getMembers());
         creator.resetBackoff();
-        restartPipelineWait();
         streamWait.restart();
-        isActiveChunkLate = false;
-        advance();
+        monitor.clearLateness();
+        return true;
     }
 
     @Override
     public void onMemberStatus(WriterChunk chunk) {
         switchIfLate();
-        advance();
+        advanceStream();
     }
 
     @Override
@@ -224,10 +228,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         creator.delayNextAttempt();
         creator.postponeReplacements();
         remainingDiversifyingChunkCount = MAX_DIVERSIFYING_CHUNK_COUNT;
-        advance();
+        advanceStream();
     }
 
-    private void advance() {
+    private void advanceStream() {
         if (phase != Phase.WRITING) {
             return;
         }
@@ -261,10 +265,33 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             }
             window.sendPackets(chunk);
             if (window.hasPacketsInFlight()) {
+                sendToSuccessor(chunk);
                 return;
             }
             // All of the chunk's packets are acknowledged, and the next one does not fit.
-            leaveActiveChunk();
+            WriterChunk successor = chunks.getSuccessor();
+            if (successor == null || successor.isRetired()) {
+                leaveActiveChunk();
+            } else {
+                chunks.activateChunk(successor, window.getAcknowledgedOffset());
+                window.promoteSuccessor();
+                applyAcknowledgement(successor);
+                restartPipelineWait();
+            }
+        }
+    }
+
+    /**
+     * Keeps a bulk stream's pipelines busy while its full chunk drains. A failure of that chunk then costs the successor
+     * too, so a stream that flushes, and needs its reserves for failures, does not do this.
+     */
+    private void sendToSuccessor(WriterChunk activeChunk) {
+        if (chunks.getSuccessor() == null && !bufferState.hasFlushed() && window.canStartSuccessor(activeChunk)) {
+            chunks.startSuccessor(activeChunk.getSentOffset());
+        }
+        WriterChunk successor = chunks.getSuccessor();
+        if (successor != null && !successor.isRetired()) {
+            window.sendToSuccessor(successor);
         }
     }
 
@@ -276,11 +303,11 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private void leaveActiveChunk() {
         chunks.retireActiveChunk();
         window.rewind();
-        isActiveChunkLate = false;
+        monitor.clearLateness();
     }
 
     private void replenishChunks() {
-        int reserveCount = chunks.countReservesAfter(-1);
+        int reserveCount = chunks.countReserves();
         int activeCount = chunks.getActiveChunk() == null ? 0 : 1;
         if (reserveResult != null && activeCount + reserveCount > ReservePolicy.MIN_RESERVE_COUNT) {
             CompletableFuture<Void> result = reserveResult;
@@ -295,7 +322,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
                 && chunks.getChunkCount() + attemptCount < Protocols.MAX_OPEN_CHUNKS
                 && reserveCount + attemptCount < computeRequiredReserveCount();
         group.getCreationLimiter().setBlocked(this, !window.isEmpty() && activeCount == 0);
-        boolean isUrgent = isActiveChunkLate || (!window.isEmpty() && activeCount + attemptCount == 0);
+        boolean isUrgent = monitor.isActiveChunkLate() || (!window.isEmpty() && activeCount + attemptCount == 0);
         if (needsChunk && (isUrgent || group.getCreationLimiter().tryAdmit(this))) {
             creator.createChunk(chunks.getUsableChunks());
         } else if (!needsChunk && !creator.hasWorkInFlight()) {
@@ -306,7 +333,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     /** A stream that has never flushed creates only the chunks that its buffered bytes will fill. */
     private int computeRequiredReserveCount() {
         WriterChunk activeChunk = chunks.getActiveChunk();
-        long coveredOffset = activeChunk == null ? window.getAcknowledgedOffset() : activeChunk.getLimitOffset();
+        WriterChunk successor = chunks.getSuccessor();
+        WriterChunk lastChunk = successor == null || successor.isRetired() ? activeChunk : successor;
+        long coveredOffset = lastChunk == null ? window.getAcknowledgedOffset() : lastChunk.getLimitOffset();
         int requiredCount = reservePolicy.countChunks(bufferState.writtenOffset() - coveredOffset);
         if (activeChunk == null && !window.isEmpty()) {
             requiredCount = Math.max(requiredCount, 1);
@@ -317,27 +346,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
             requiredCount = Math.max(requiredCount, reserveCount + (activeChunk == null ? 1 : 0));
             if (remainingDiversifyingChunkCount > 0 && window.isEmpty()) {
                 // The chunks that survived one server's failure would all be lost with that of another.
-                requiredCount = Math.max(requiredCount, chunks.countReservesAfter(-1) + 1);
+                requiredCount = Math.max(requiredCount, chunks.countReserves() + 1);
             }
         }
-        if (isActiveChunkLate && activeChunk != null && findSwitchTarget(activeChunk, false) == null) {
-            // Every reserve may contain the late server, however many there are.
-            int maxCount = Math.max(Math.max(requiredCount, ReservePolicy.MIN_RESERVE_COUNT), reserveCountWhenLate) + 2;
-            requiredCount = Math.min(maxCount, chunks.countReservesAfter(-1) + 1);
-        }
-        return requiredCount;
-    }
-
-    /** A pipeline is left only for a less suspected one, and only a silent one may spend the last reserved chunk. */
-    private @Nullable WriterChunk findSwitchTarget(WriterChunk activeChunk, boolean isSilent) {
-        WriterChunk target = chunks.findBestReserve();
-        if (target == null) {
-            return null;
-        }
-        SuspectList suspects = group.getSuspects();
-        boolean isBetter =
-                suspects.getScore(target.getMembers()) < Math.max(1, suspects.getScore(activeChunk.getMembers()));
-        return isBetter && (isSilent || chunks.countReservesAfter(target.getIndex()) > 0) ? target : null;
+        return activeChunk == null ? requiredCount : monitor.adjustReserveCount(activeChunk, requiredCount);
     }
 
     private void updateWaitState() {
@@ -371,56 +383,25 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         } else {
             switchIfLate();
             creator.abandonLateAttempt(
-                    isActiveChunkLate || (activeChunk == null && !window.isEmpty()),
+                    monitor.isActiveChunkLate() || (activeChunk == null && !window.isEmpty()),
                     switchPolicy.getSilenceTimeoutNanos());
-            advance();
+            advanceStream();
         }
     }
 
     private void switchIfLate() {
         WriterChunk activeChunk = chunks.getActiveChunk();
         long waitNanos = pipelineWait.getElapsedNanos();
-        if (activeChunk == null || !window.hasPacketsInFlight() || !switchPolicy.needsProbe(waitNanos)) {
+        if (activeChunk == null) {
             return;
         }
-        long silenceTimeoutNanos = switchPolicy.getSilenceTimeoutNanos();
-        PipelineProbe probe = chunks.probePipeline(activeChunk, waitNanos, silenceTimeoutNanos);
-        List<ServerEndpoint> lateMembers = probe.findSilentMember(silenceTimeoutNanos);
-        boolean isSilent = !lateMembers.isEmpty();
-        if (!isSilent && switchPolicy.isLate(waitNanos) && probe.isOverdue(waitNanos)) {
-            lateMembers = probe.findLateMembers(window);
-        }
-        if (!lateMembers.isEmpty() && (!isActiveChunkLate || group.getSuspects().getScore(lateMembers) == 0)) {
-            reserveCountWhenLate = isActiveChunkLate ? reserveCountWhenLate : chunks.countReservesAfter(-1);
-            isActiveChunkLate = true;
-            group.getSuspects().recordDelay(lateMembers);
-        }
-        WriterChunk target = null;
-        if (switchPolicy.isStalled(waitNanos)) {
-            target = chunks.findBestReserve();
-        } else if (!lateMembers.isEmpty()) {
-            target = findSwitchTarget(activeChunk, isSilent);
-        }
-        if (target != null
-                && confirmTarget(target, waitNanos, silenceTimeoutNanos)
-                && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
+        WriterChunk target = monitor.checkPipeline(activeChunk, waitNanos);
+        if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
             LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
             leaveActiveChunk();
             creator.postponeReplacements();
             chunks.activateChunk(target, window.getAcknowledgedOffset());
         }
-    }
-
-    /**
-     * Probes a reserve, and returns whether all its members have answered. Otherwise a switch would not help: the
-     * reserve is behind the same partition, the client itself is cut off, or the whole cluster is slow.
-     */
-    private boolean confirmTarget(WriterChunk target, long waitNanos, long silenceTimeoutNanos) {
-        PipelineProbe probe = chunks.probePipeline(target, waitNanos, silenceTimeoutNanos);
-        if (!probe.isAnswered() && probe.isOverdue(waitNanos)) {
-            group.getSuspects().recordDelay(List.of(probe.getFirstUnansweredMember()));
-        }
-        return probe.isAnswered();
     }
 
     private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {

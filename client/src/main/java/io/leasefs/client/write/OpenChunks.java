@@ -7,11 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A writer's logged, unsealed chunks in index order: retired ones, at most one active, and reserved ones. */
+/**
+ * A writer's logged, unsealed chunks in index order: retired ones, at most one active, and reserved ones. One reserve
+ * may become the successor, which receives the packets after a full active chunk. It is activated once that chunk has
+ * acknowledged everything, and is otherwise sealed empty.
+ */
 final class OpenChunks {
     private final SuspectList suspects;
     private final List<WriterChunk> chunks = new ArrayList<>(4);
     private @Nullable WriterChunk activeChunk;
+    private @Nullable WriterChunk successor;
     private boolean hasProbed;
 
     OpenChunks(SuspectList suspects) {
@@ -31,6 +36,20 @@ final class OpenChunks {
         return activeChunk;
     }
 
+    /** Returns the successor, which is retired if its pipeline has broken. */
+    @Nullable
+    WriterChunk getSuccessor() {
+        return successor;
+    }
+
+    /** Makes the best reserve the successor, if there is one. */
+    void startSuccessor(long startOffset) {
+        successor = findBestReserve();
+        if (successor != null) {
+            successor.startExtent(startOffset);
+        }
+    }
+
     /** Returns the active chunk and the reserved ones. */
     List<WriterChunk> getUsableChunks() {
         return chunks.stream().filter(chunk -> !chunk.isRetired()).toList();
@@ -41,6 +60,10 @@ final class OpenChunks {
         Multiset<Long> storageIds = HashMultiset.create();
         usableChunks.forEach(chunk -> chunk.getMembers().forEach(member -> storageIds.add(member.getStorageId())));
         return storageIds.entrySet().stream().anyMatch(entry -> entry.getCount() == usableChunks.size());
+    }
+
+    int countReserves() {
+        return countReservesAfter(-1);
     }
 
     /** Returns the number of reserved chunks with an index above {@code chunkIndex}. */
@@ -86,9 +109,15 @@ final class OpenChunks {
         chunks.subList(0, chunks.indexOf(reserve)).forEach(WriterChunk::retire);
         reserve.activate(startOffset);
         activeChunk = reserve;
+        successor = null;
     }
 
+    /** Retires the successor too, because the packets before its extent must be resent into a later chunk. */
     void retireActiveChunk() {
+        if (successor != null) {
+            successor.retire();
+            successor = null;
+        }
         if (activeChunk != null) {
             activeChunk.retire();
             activeChunk = null;
@@ -118,7 +147,7 @@ final class OpenChunks {
         chunks.removeAll(sealedChunks);
     }
 
-    private static boolean isReserved(WriterChunk chunk) {
-        return !chunk.isRetired() && !chunk.isWritten();
+    private boolean isReserved(WriterChunk chunk) {
+        return !chunk.isRetired() && !chunk.isWritten() && !chunk.equals(successor);
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * the writer's loop.
  */
 final class SendWindow {
-    /** Batches that were sent to the active chunk completely. */
+    /** Batches that were sent completely. */
     private final Deque<ByteBuf> sentBatches = new ArrayDeque<>(2);
 
     private final Deque<ByteBuf> unsentBatches = new ArrayDeque<>(2);
@@ -23,6 +23,10 @@ final class SendWindow {
     private int sendIndex;
 
     private int bytesInFlight;
+
+    /** The bytes that were sent to the active chunk's successor. They follow the {@code bytesInFlight}. */
+    private int successorBytes;
+
     private long acknowledgedOffset;
     private volatile long flushedLength;
 
@@ -55,14 +59,44 @@ final class SendWindow {
 
     /** Sends the packets that fit into {@code chunk} and into the protocol's window, one message per batch. */
     void sendPackets(WriterChunk chunk) {
+        bytesInFlight += sendBytes(chunk, Protocols.STREAM_WINDOW_BYTES - bytesInFlight, true);
+    }
+
+    /** Returns whether the next packet does not fit into {@code activeChunk}, and may be sent to a successor. */
+    boolean canStartSuccessor(WriterChunk activeChunk) {
+        ByteBuf batch = unsentBatches.peek();
+        if (batch == null) {
+            return false;
+        }
+        int index = Math.max(sendIndex, batch.readerIndex());
+        return Packets.getEndOffset(batch, index) > activeChunk.getLimitOffset() && !Packets.isFlushPoint(batch, index);
+    }
+
+    /**
+     * Sends packets up to the next flush point. Readers and recovery take a stored flush point as proof that all earlier
+     * chunks are complete, so that packet waits until {@code successor} is active.
+     */
+    void sendToSuccessor(WriterChunk successor) {
+        successorBytes += sendBytes(successor, Protocols.STREAM_WINDOW_BYTES - successorBytes, false);
+    }
+
+    /** Makes the successor's packets the ones in flight. All earlier packets must be acknowledged. */
+    void promoteSuccessor() {
+        bytesInFlight = successorBytes;
+        successorBytes = 0;
+    }
+
+    private int sendBytes(WriterChunk chunk, int limitBytes, boolean allowsFlushPoints) {
+        int sentBytes = 0;
         while (!unsentBatches.isEmpty()) {
             ByteBuf batch = unsentBatches.element();
             int startIndex = Math.max(sendIndex, batch.readerIndex());
-            int maxBytes = Math.min(Protocols.STREAM_WINDOW_BYTES - bytesInFlight, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+            int maxBytes = Math.min(limitBytes - sentBytes, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
             int index = startIndex;
             long endOffset = 0;
             long flushPoint = 0;
             while (index < batch.writerIndex()
+                    && (allowsFlushPoints || !Packets.isFlushPoint(batch, index))
                     && Packets.getEndOffset(batch, index) <= chunk.getLimitOffset()
                     && index + Packets.getPacketLength(batch, index) - startIndex <= maxBytes) {
                 endOffset = Packets.getEndOffset(batch, index);
@@ -70,9 +104,9 @@ final class SendWindow {
                 index += Packets.getPacketLength(batch, index);
             }
             if (index == startIndex) {
-                return;
+                break;
             }
-            bytesInFlight += index - startIndex;
+            sentBytes += index - startIndex;
             chunk.sendPackets(batch.retainedSlice(startIndex, index - startIndex), endOffset, flushPoint);
             sendIndex = index;
             if (index == batch.writerIndex()) {
@@ -80,6 +114,7 @@ final class SendWindow {
                 sendIndex = 0;
             }
         }
+        return sentBytes;
     }
 
     /** Drops the packets in flight that {@code progress} covers, and returns whether there were any. */
@@ -114,6 +149,7 @@ final class SendWindow {
         }
         sendIndex = 0;
         bytesInFlight = 0;
+        successorBytes = 0;
     }
 
     void releaseBatches() {

@@ -16,7 +16,7 @@ final class WriterChunk implements WriteStream.Listener {
     interface Listener {
         void onCreated(WriterChunk chunk);
 
-        void onAcknowledged(WriterChunk chunk, Progress progress);
+        void onAcknowledged(WriterChunk chunk);
 
         void onMemberStatus(WriterChunk chunk);
 
@@ -27,6 +27,7 @@ final class WriterChunk implements WriteStream.Listener {
     private final WriteStream stream;
     private final PipelineProbe probe;
     private Listener listener;
+    private Progress lastAcknowledgement = Progress.getDefaultInstance();
     private boolean isRetired;
     private boolean isWritten;
     private long startOffset;
@@ -67,9 +68,22 @@ final class WriterChunk implements WriteStream.Listener {
     /** Starts the extent at the stream's first unacknowledged packet. */
     void activate(long offset) {
         isWritten = true;
+        startExtent(offset);
+    }
+
+    /** Until the chunk is also activated, its extent stays empty whatever is sent to it. */
+    void startExtent(long offset) {
         startOffset = offset;
         acknowledgedOffset = offset;
-        sentOffset = offset;
+        sentOffset = Math.max(sentOffset, offset);
+    }
+
+    long getSentOffset() {
+        return sentOffset;
+    }
+
+    Progress getLastAcknowledgement() {
+        return lastAcknowledgement;
     }
 
     /** Returns the highest file offset that fits. */
@@ -114,11 +128,11 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     ChunkSeal createSeal() {
-        return ChunkSeal.newBuilder()
-                .setChunkIndex(getIndex())
-                .setStartOffset(startOffset)
-                .setEndOffset(acknowledgedOffset)
-                .build();
+        ChunkSeal.Builder seal = ChunkSeal.newBuilder().setChunkIndex(getIndex());
+        if (isWritten) {
+            seal.setStartOffset(startOffset).setEndOffset(acknowledgedOffset);
+        }
+        return seal.build();
     }
 
     @Override
@@ -128,7 +142,8 @@ final class WriterChunk implements WriteStream.Listener {
 
     @Override
     public void onAcknowledged(Progress progress) {
-        listener.onAcknowledged(this, progress);
+        lastAcknowledgement = progress;
+        listener.onAcknowledged(this);
     }
 
     @Override
