@@ -34,7 +34,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     private enum Phase {
         WRITING,
-        /** The close edit is in flight, and only its result ends the stream. */
+        /** The close edit is queued or in flight, and only its result ends the stream. */
         CLOSING,
         ENDED
     }
@@ -427,14 +427,22 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         if (reserveResult != null) {
             reserveResult.complete(null);
         }
+        group.getCloseQueue().submitClose(this::sendClose);
+    }
+
+    private void sendClose() {
         group.getLoop()
                 .handleResult(
                         sealer.closeFile(),
                         result -> {
+                            group.getCloseQueue().finishClose();
                             endStream();
                             closeResult.complete(getFlushedLength());
                         },
-                        this::fail);
+                        error -> {
+                            group.getCloseQueue().finishClose();
+                            fail(error);
+                        });
     }
 
     private void stopCreating() {

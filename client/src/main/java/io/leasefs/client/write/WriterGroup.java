@@ -34,6 +34,7 @@ public final class WriterGroup {
     private final AdaptiveTimeout createTimeout;
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
     private final CreationLimiter creationLimiter;
+    private final CloseQueue closeQueue;
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
 
     /** Creates a group that runs {@code exhaustionHandler}, on any thread, when a writer waits for {@code budget}. */
@@ -47,6 +48,7 @@ public final class WriterGroup {
             Runnable exhaustionHandler) {
         this.loop = loop;
         this.creationLimiter = new CreationLimiter(loop.getEventLoop());
+        this.closeQueue = new CloseQueue(loop.getEventLoop());
         this.acknowledgementTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(200));
         this.createTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(400));
         this.metadata = metadata;
@@ -120,6 +122,10 @@ public final class WriterGroup {
 
     CreationLimiter getCreationLimiter() {
         return creationLimiter;
+    }
+
+    CloseQueue getCloseQueue() {
+        return closeQueue;
     }
 
     SuspectList getSuspects() {
