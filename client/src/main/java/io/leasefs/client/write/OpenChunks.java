@@ -1,8 +1,7 @@
 package io.leasefs.client.write;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +54,28 @@ final class OpenChunks {
         return chunks.stream().filter(chunk -> !chunk.isRetired()).toList();
     }
 
+    /** A server's failure calls this for thousands of writers in one task, before it is compiled, so it uses no stream. */
     boolean hasServerInAllUsableChunks() {
-        List<WriterChunk> usableChunks = getUsableChunks();
-        Multiset<Long> storageIds = HashMultiset.create();
-        usableChunks.forEach(chunk -> chunk.getMembers().forEach(member -> storageIds.add(member.getStorageId())));
-        return storageIds.entrySet().stream().anyMatch(entry -> entry.getCount() == usableChunks.size());
+        for (WriterChunk chunk : chunks) {
+            if (!chunk.isRetired()) {
+                for (ServerEndpoint member : chunk.getMembers()) {
+                    if (isInAllUsableChunks(member.getStorageId())) {
+                        return true;
+                    }
+                }
+                break;
+            }
+        }
+        return false;
+    }
+
+    private boolean isInAllUsableChunks(long storageId) {
+        for (WriterChunk chunk : chunks) {
+            if (!chunk.isRetired() && !chunk.hasMember(storageId)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     int countReserves() {

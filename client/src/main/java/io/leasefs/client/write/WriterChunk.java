@@ -58,6 +58,15 @@ final class WriterChunk implements WriteStream.Listener {
         return replica.getMembersList();
     }
 
+    boolean hasMember(long storageId) {
+        for (int index = 0; index < replica.getMembersCount(); index++) {
+            if (replica.getMembers(index).getStorageId() == storageId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     String describeChunk() {
         return "chunk %d on %s"
                 .formatted(
