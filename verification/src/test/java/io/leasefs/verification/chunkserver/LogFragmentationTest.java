@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,20 +70,58 @@ final class LogFragmentationTest {
     }
 
     @Test
+    void boundsFragmentsOfOpenReplicaWhileItGrows() throws IOException {
+        UnsealedReplica replica = fixture.createReplica();
+
+        for (int index = 0; index < 500; index++) {
+            appendFlushes(List.of(replica), 1, FLUSH_BYTES);
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+            if (index % 10 == 0) {
+                assertThat(countReads(replica)).isLessThan(120);
+            }
+        }
+
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+        assertThat(loaded.getDurable().getFlushPoint()).isEqualTo(500L * FLUSH_BYTES);
+        assertThat(countReads(loaded)).isLessThan(120);
+    }
+
+    @Test
+    void keepsAcknowledgedFlushesWhenPowerFailsWhileOpenReplicaIsDefragmented() throws IOException {
+        int defragmentedCount = 0;
+        for (int seed = 0; seed < 150; seed++) {
+            fixture = createFixture(seed);
+            UnsealedReplica replica = fixture.createReplica();
+            appendFlushes(List.of(replica), 100, FLUSH_BYTES);
+            readCount = 0;
+            fixture.waitUntil(() -> readCount > 0);
+            cutPowerAtOperation(1 + seed % 50);
+            long offset = 100L * FLUSH_BYTES;
+            while (fixture.host.isRunning()) {
+                fixture.appendPacket(replica, offset, FLUSH_BYTES, true);
+                offset += FLUSH_BYTES;
+                fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.drawLogUniform(1, 1000)));
+            }
+            long acknowledgedOffset = fixture.durableReports.getLast().getFlushPoint();
+
+            UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+
+            assertThat(loaded.getDurable().getFlushPoint()).isGreaterThanOrEqualTo(acknowledgedOffset);
+            defragmentedCount += countReads(loaded) < 100 ? 1 : 0;
+        }
+        assertThat(defragmentedCount).isBetween(30, 140);
+    }
+
+    @Test
     void resumesAfterPowerLossAtAnyStep() throws IOException {
         int interruptedCount = 0;
         for (int seed = 0; seed < 150; seed++) {
             fixture = createFixture(seed);
             sealReplicas(writeInterleavedReplicas());
-            int[] remainingOperationCount = {1 + seed % 50};
-            fixture.simulatedDisk.observeOperations(_ -> {
-                if (--remainingOperationCount[0] == 0) {
-                    fixture.host.cutPower();
-                }
-            });
+            AtomicInteger remainingOperationCount = cutPowerAtOperation(1 + seed % 50);
             fixture.scheduler.runFor(MAINTENANCE_TIME);
             interruptedCount += fixture.host.isRunning() ? 0 : 1;
-            remainingOperationCount[0] = -1;
+            remainingOperationCount.set(-1);
 
             List<StoredReplica> replicas = fixture.restartStore();
             fixture.scheduler.runFor(MAINTENANCE_TIME);
@@ -205,6 +244,17 @@ final class LogFragmentationTest {
                 IntStream.range(0, REPLICA_COUNT).mapToObj(this::createReplica).toList();
         appendFlushes(replicas, FLUSH_COUNT, FLUSH_BYTES);
         return replicas;
+    }
+
+    /** Returns the count of the disk operations that remain before the power loss. */
+    private AtomicInteger cutPowerAtOperation(int operationCount) {
+        var remainingCount = new AtomicInteger(operationCount);
+        fixture.simulatedDisk.observeOperations(_ -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                fixture.host.cutPower();
+            }
+        });
+        return remainingCount;
     }
 
     private UnsealedReplica createReplica(int chunkIndex) {

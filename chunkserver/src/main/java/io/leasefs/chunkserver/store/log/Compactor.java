@@ -94,7 +94,7 @@ final class Compactor {
         return new GroupMover(
                         log,
                         entries,
-                        (extents, index) -> segments.contains(Addresses.getSegment(extents.getAddress(index))),
+                        extents -> index -> segments.contains(Addresses.getSegment(extents.getAddress(index))),
                         (_, _) -> CompletableFuture.completedFuture(true))
                 .moveReplicas()
                 .thenCompose(result -> {

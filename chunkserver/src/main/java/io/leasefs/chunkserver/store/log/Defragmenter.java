@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.time.Duration;
@@ -12,12 +13,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Rewrites the {@linkplain ExtentMap#isFragment fragments} of sealed replicas as contiguous runs, so that a slow feed
- * is not read with one seek per flush. Oldest replicas first, at the pace of a {@link DefragmentationPacer}. Confined
- * to the store's loop.
+ * Rewrites the {@linkplain ExtentMap#findFragments fragments} of replicas as contiguous runs, so that a slow feed is not
+ * read, or verified by a lease recovery, with one seek per flush. Oldest replicas first, at the pace of a {@link
+ * DefragmentationPacer}. Confined to the store's loop.
  */
 final class Defragmenter {
-    private static final int MIN_FRAGMENT_COUNT = 8;
+    private static final int MIN_SEALED_FRAGMENT_COUNT = 8;
+
+    /** An open replica waits for more fragments, which fill whole runs. It is checked once per this many appends. */
+    private static final int MIN_OPEN_FRAGMENT_COUNT = 96;
 
     /** Lets the seals of a roll-over form a group, and lets the roll-over finish first. */
     private static final Duration START_DELAY = Duration.ofSeconds(5);
@@ -44,8 +48,12 @@ final class Defragmenter {
         return isMoving;
     }
 
-    void recordAppend() {
+    /** {@code entry} is the state of the replica before the append. */
+    void recordAppend(Unsealed entry) {
         pacer.recordAppend();
+        if (entry.extents().getCount() % MIN_OPEN_FRAGMENT_COUNT == 0) {
+            addReplica(entry);
+        }
     }
 
     /** Queues the replica if it is fragmented. */
@@ -61,9 +69,10 @@ final class Defragmenter {
     }
 
     private static boolean isFragmented(CatalogEntry entry) {
-        return entry instanceof Sealed sealed
-                && !sealed.isCorrupt()
-                && sealed.seal().getFragmentCount() >= MIN_FRAGMENT_COUNT;
+        return switch (entry) {
+            case Sealed sealed -> !sealed.isCorrupt() && sealed.seal().getFragmentCount() >= MIN_SEALED_FRAGMENT_COUNT;
+            case Unsealed unsealed -> unsealed.extents().findFragments().cardinality() >= MIN_OPEN_FRAGMENT_COUNT;
+        };
     }
 
     private void scheduleStart() {
@@ -87,29 +96,32 @@ final class Defragmenter {
 
     /** Returns whether the next group may follow at once. */
     private CompletableFuture<Boolean> defragmentGroup() {
-        List<CatalogEntry> entries = selectGroup();
+        List<CatalogEntry> entries = takeGroup();
         if (entries.isEmpty()) {
             return completedFuture(false);
         }
-        return new GroupMover(log, entries, ExtentMap::isFragment, pacer)
+        return new GroupMover(log, entries, extents -> extents.findFragments()::get, pacer)
                 .moveReplicas()
                 .thenCompose(result -> {
-                    result.finishedSerialNumbers().forEach(this::removeReplica);
+                    entries.stream()
+                            .mapToLong(CatalogEntry::serialNumber)
+                            .filter(serialNumber ->
+                                    !result.finishedSerialNumbers().contains(serialNumber))
+                            .forEach(pendingSerialNumbers::add);
                     releaseListener.run();
                     return result.isDiskFull() ? completedFuture(false) : pacer.waitForNextStep(0, 0);
                 });
     }
 
-    private List<CatalogEntry> selectGroup() {
+    private List<CatalogEntry> takeGroup() {
         List<CatalogEntry> entries = new ArrayList<>();
         LongIterator serialNumbers = pendingSerialNumbers.iterator();
         while (serialNumbers.hasNext() && entries.size() < GroupMover.MAX_REPLICA_COUNT) {
             CatalogEntry entry = log.catalog().findEntry(serialNumbers.nextLong());
             if (entry != null && isFragmented(entry)) {
                 entries.add(entry);
-            } else {
-                serialNumbers.remove();
             }
+            serialNumbers.remove();
         }
         return entries;
     }

@@ -7,7 +7,7 @@ import io.leasefs.chunkserver.wire.MoveRecord;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 
 /**
  * Maps the packet bytes of one replica, numbered from 0, to log addresses. Immutable. Successive maps of a growing
@@ -17,10 +17,10 @@ final class ExtentMap {
     static final ExtentMap EMPTY = new ExtentMap(new long[0], new long[0], 0, 0);
 
     /** A flush of a feed of 1 Mbit/s is smaller. A hard disk reads such extents at under 20 MB/s. */
-    private static final int SMALL_EXTENT_BYTES = 132 << 10;
+    private static final int SMALL_RUN_BYTES = 132 << 10;
 
     /** Bounds the buffers of a move, which copies whole extents. */
-    private static final int MAX_MERGED_BYTES = 2 << 20;
+    private static final int MERGED_EXTENT_BYTES = 1 << 20;
 
     private final long[] positions;
     private final long[] addresses;
@@ -104,34 +104,53 @@ final class ExtentMap {
         return map;
     }
 
+    /** Returns how many of the {@code maxBytes} bytes at {@code position} are adjacent in the log. */
+    int countContiguousBytes(long position, int maxBytes) {
+        int index = findExtent(position);
+        int endIndex = findRunEnd(index, position - positions[index] + maxBytes);
+        return (int) Math.min(maxBytes, getEndPosition(endIndex - 1) - position);
+    }
+
     /** Returns the same mapping with adjacent extents joined. A move record of this map does not fit the result. */
     ExtentMap mergeAdjacentExtents() {
         ExtentMap map = EMPTY;
-        int index = 0;
-        while (index < count) {
-            long address = addresses[index];
-            int length = getLength(index++);
-            while (index < count
-                    && addresses[index] == address + length
-                    && getLength(index) <= MAX_MERGED_BYTES - length) {
-                length += getLength(index++);
-            }
-            map = map.appendExtent(address, length);
+        for (int index = 0; index < count; ) {
+            int endIndex = findRunEnd(index, MERGED_EXTENT_BYTES);
+            map = map.appendExtent(addresses[index], (int) (getEndPosition(endIndex - 1) - positions[index]));
+            index = endIndex;
         }
         return map;
     }
 
-    /** Returns whether an extent and one of its neighbors are small, so that joining them would save a seek. */
-    boolean isFragment(int index) {
-        return isSmall(index) && (isSmall(index - 1) || isSmall(index + 1));
+    /** Returns the indexes of the extents in small runs that neighbor another, so that joining them saves a seek. */
+    BitSet findFragments() {
+        var fragments = new BitSet();
+        int smallRunIndex = -1;
+        for (int index = 0; index < count; ) {
+            int endIndex = findRunEnd(index, SMALL_RUN_BYTES);
+            boolean isSmall = getEndPosition(endIndex - 1) - positions[index] < SMALL_RUN_BYTES;
+            if (isSmall && smallRunIndex >= 0) {
+                fragments.set(smallRunIndex, endIndex);
+            }
+            smallRunIndex = isSmall ? index : -1;
+            index = endIndex;
+        }
+        return fragments;
     }
 
-    int countFragments() {
-        return (int) IntStream.range(0, count).filter(this::isFragment).count();
+    /** Returns the index after the adjacent extents from {@code startIndex} on, or after {@code limitBytes} of them. */
+    private int findRunEnd(int startIndex, long limitBytes) {
+        int index = startIndex + 1;
+        while (index < count
+                && positions[index] - positions[startIndex] < limitBytes
+                && addresses[index] == addresses[index - 1] + getLength(index - 1)) {
+            index++;
+        }
+        return index;
     }
 
-    private boolean isSmall(int index) {
-        return index >= 0 && index < count && getLength(index) < SMALL_EXTENT_BYTES;
+    private long getEndPosition(int index) {
+        return positions[index] + getLength(index);
     }
 
     /** Returns the bytes per segment, each as an address whose position is the byte count. */

@@ -43,8 +43,8 @@ final class ExtentReader implements ReadableFile {
             int index = extents.findExtent(nextPosition);
             long skippedBytes = nextPosition - extents.getPosition(index);
             long address = extents.getAddress(index) + skippedBytes;
-            ByteBuffer part = target.slice(
-                    target.position(), (int) Math.min(target.remaining(), extents.getLength(index) - skippedBytes));
+            ByteBuffer part =
+                    target.slice(target.position(), extents.countContiguousBytes(nextPosition, target.remaining()));
             openSegment(Addresses.getSegment(address)).readBytes(part, Addresses.getPosition(address));
             target.position(target.position() + part.position());
             if (part.hasRemaining()) {

@@ -30,7 +30,7 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
                 .setVersion(version)
-                .setFragmentCount(sealedExtents.countFragments())
+                .setFragmentCount(sealedExtents.findFragments().cardinality())
                 .setIndexLength(index.remaining())
                 .setIndexChecksum(Crc32c.computeChecksum(index));
         return holdFootprint(

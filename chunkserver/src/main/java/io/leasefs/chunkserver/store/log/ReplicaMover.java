@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
 
     /** Chooses the extents to copy. Any thread may call it. */
     interface ExtentSelector {
-        boolean isSelected(ExtentMap extents, int index);
+        /** Returns a test of the indexes of {@code extents}. */
+        IntPredicate selectExtents(ExtentMap extents);
     }
 
     private final OpenLog log;
@@ -52,8 +54,9 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
         this.sealedPackets = entry instanceof Sealed sealed
                 ? log.reader().getIndex(sealed.seal()).packets()
                 : null;
+        IntPredicate isSelected = selector.selectExtents(extents);
         for (int index = 0; index < extents.getCount(); index++) {
-            if (selector.isSelected(extents, index)) {
+            if (isSelected.test(index)) {
                 selectedExtents = selectedExtents.appendExtent(extents.getAddress(index), extents.getLength(index));
             }
         }

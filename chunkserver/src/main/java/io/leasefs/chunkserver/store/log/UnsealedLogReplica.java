@@ -69,7 +69,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
                     .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
                             "replica of chunk %s has reached %d extents".formatted(getChunkId(), MAX_EXTENT_COUNT))));
         }
-        store.getDefragmenter().recordAppend();
+        store.getDefragmenter().recordAppend((Unsealed) getEntry());
         return log.writer().writePackets(serialNumber, position, packets, isCopy);
     }
 
