@@ -81,7 +81,7 @@ public final class AsyncClient {
         this(eventLoops, network, PooledByteBufAllocator.DEFAULT, config);
     }
 
-    /** Creates such a client that takes the buffers of its packets from {@code allocator}. */
+    /** Like the constructor above, but takes the buffers of its packets from {@code allocator}. */
     public AsyncClient(
             List<? extends EventLoop> eventLoops, Network network, ByteBufAllocator allocator, ClientConfig config) {
         this(eventLoops.get(0), eventLoops, network, allocator, config);

@@ -248,7 +248,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         long pingIntervalNanos = call.isRenewal()
                 ? RENEWAL_PROBE_DELAY_NANOS
                 : Longs.constrainToRange(waitNanos / 8, TICK_NANOS, MAX_PROBE_INTERVAL_NANOS);
-        if (leader != null && isMerelySlow(leader, call, nowNanos)) {
+        if (leader != null && shouldProbeOnlyLeader(leader, call, nowNanos)) {
             leader.sendPing(++lastCallId, pingIntervalNanos);
             return;
         }
@@ -281,7 +281,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     /** Thousands of clients must not connect to the followers whenever the leader is slow. */
-    private boolean isMerelySlow(MetadataPeer knownLeader, MetadataCall call, long nowNanos) {
+    private boolean shouldProbeOnlyLeader(MetadataPeer knownLeader, MetadataCall call, long nowNanos) {
         if (call.isRenewal()) {
             long waitNanos = nowNanos - call.startNanos;
             if (call.searchDelayNanos == 0) {

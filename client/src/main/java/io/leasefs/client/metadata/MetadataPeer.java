@@ -191,8 +191,8 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
 
     @Override
     public void onClose(Failure cause) {
-        // A server that is loading its image knows no tokens yet, and drops sockets after it has paid for their
-        // handshakes.
+        // A server that is loading its image knows no tokens yet. It closes each socket after the handshake,
+        // so a quick reconnect would only cost it another one.
         reconnectDelayFactor = loop.getRandom().nextDouble(0.5, 1) * (isFollower ? 4 : 1);
         failureNanos = clock.getElapsedNanos();
         disconnect();

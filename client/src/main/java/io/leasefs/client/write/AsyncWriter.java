@@ -49,7 +49,7 @@ public final class AsyncWriter {
         return loop.submit(writer::reserveChunks);
     }
 
-    /** Fails the stream without a further flush point. No effect once the file's close has been sent to the leader. */
+    /** Fails the stream without a further flush point. No effect once a close waits only for the leader. */
     public void abort() {
         LeaseFsException cause = LeaseFsException.create(ErrorCode.LEASE_LOST, "the stream was aborted");
         writer.getBuffer().refuseCalls(cause);

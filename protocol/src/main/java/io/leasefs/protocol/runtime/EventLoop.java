@@ -14,7 +14,7 @@ public interface EventLoop extends Executor {
     /** Returns monotonic time with an arbitrary origin. Any thread may call it. */
     long getNanoTime();
 
-    /** Returns Unix time, which may jump. It is used for timestamps only. */
+    /** Returns Unix time, which may jump. No timeout or guarantee may depend on it. */
     long getWallClockMillis();
 
     /** Returns the random source. Only the loop's thread may use it. */

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.SegmentRecord;
@@ -48,7 +47,7 @@ final class Checkpointer {
                     SegmentRecord.newBuilder().setNumber(segment.number).setPayloadBytes(segment.payloadBytes));
         }
         List<CatalogEntry> entries = log.catalog().listEntries();
-        return DiskTasks.submitTask(log.attachedDisk().backgroundExecutor(), log.loop(), () -> {
+        return log.runInBackground(() -> {
                     entries.forEach(entry -> checkpoint.addAllRecords(entry.encodeRecords()));
                     Checkpoint message = checkpoint.build();
                     CheckpointFiles.writeCheckpoint(log.attachedDisk().disk(), message);
