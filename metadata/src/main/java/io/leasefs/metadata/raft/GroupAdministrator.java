@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -116,9 +117,17 @@ final class GroupAdministrator {
         }
     }
 
-    private static void commitChange(Consumer<Closure> change) throws LeaseFsException {
+    private void commitChange(Consumer<Closure> change) throws LeaseFsException {
         var result = new CompletableFuture<Status>();
         change.accept(result::complete);
+        // JRaft notices that an added member is current only at a response to an append. If the first one precedes its
+        // wait for it, an idle group never finishes the change.
+        while (result.thenApply(_ -> false)
+                        .completeOnTimeout(true, MemberOptions.ELECTION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .join()
+                && node.isLeader(false)) {
+            StateMachineBridge.appendEmptyEntry(node);
+        }
         if (!result.join().isOk()) {
             throw LeaseFsException.create(
                     UNAVAILABLE,

@@ -2,9 +2,11 @@ package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
@@ -51,6 +53,11 @@ final class StateMachineBridge extends StateMachineAdapter {
         this.imageScheduler = imageScheduler;
     }
 
+    /** Advances the log by an entry that the state machine does not see. */
+    static void appendEmptyEntry(Node node) {
+        node.apply(new Task(ByteBuffer.allocate(0), _ -> {}));
+    }
+
     void allowLeadership() {
         mayLead.complete(true);
     }
@@ -92,7 +99,6 @@ final class StateMachineBridge extends StateMachineAdapter {
         long index = firstIndex;
         for (ByteString entry : batch) {
             appliedIndex = index;
-            // An empty entry is the log's own; see ImageScheduler.
             if (!entry.isEmpty()) {
                 stateMachine.applyEntry(index, entry);
             }
