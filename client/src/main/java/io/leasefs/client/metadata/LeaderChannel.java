@@ -58,6 +58,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
     private long lastCallId;
+    private long leaderFoundNanos;
 
     /** That of the latest session. The initial value is that of the default lease timeout. */
     private long renewalIntervalNanos = Duration.ofMillis(7500).toNanos();
@@ -121,6 +122,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             }
             forgetLeader();
             leader = peer;
+            leaderFoundNanos = clock.getElapsedNanos();
             calls.forEach(call -> sendCall(peer, call));
         }
     }
@@ -218,7 +220,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private void forgetLeader() {
         leader = null;
         callsInFlight.clear();
-        calls.forEach(call -> call.callId = 0);
+        for (MetadataCall call : calls) {
+            call.callId = 0;
+            call.searchDelayNanos = 0;
+        }
     }
 
     private void sendCall(MetadataPeer peer, MetadataCall call) {
@@ -290,7 +295,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return waitNanos < call.searchDelayNanos;
         }
         return knownLeader.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS
-                && nowNanos - calls.iterator().next().startNanos < MAX_SLOW_CALL_NANOS;
+                && nowNanos - Math.max(leaderFoundNanos, calls.iterator().next().startNanos) < MAX_SLOW_CALL_NANOS;
     }
 
     private void handleTick() {
