@@ -1,9 +1,21 @@
 package io.leasefs.verification.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.Message;
 import io.leasefs.client.AsyncClient;
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -14,6 +26,7 @@ import io.leasefs.verification.simulation.SimulatedClient;
 import io.leasefs.verification.simulation.SimulatedHost;
 import io.leasefs.verification.simulation.SimulatedMetadataServer;
 import io.leasefs.verification.simulation.SimulatedNode;
+import io.leasefs.verification.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +36,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataAccessTest extends SimulatedClientFixture {
@@ -132,6 +149,32 @@ class MetadataAccessTest extends SimulatedClientFixture {
         for (int index = 0; index < clientCount; index++) {
             assertThat(cluster.isFileClosed("/" + index)).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 20, 3, 3", "true, 40, 6, 6", "false, 20, 9, 12"})
+    void replacesSilentConnectionLaterIfTransportDetectsUnreachableHosts(
+            boolean detectsUnreachableHost, int pauseSeconds, int expectedMinCount, int expectedMaxCount)
+            throws IOException {
+        SimulatedProcess process = requireNonNull(writerClient.getHost().getProcess());
+        var network = new CountingNetwork(process, detectsUnreachableHost, new AtomicInteger());
+        var metadata = new MetadataClient(
+                new ClientLoop(process.createLoop(), network, process.getAllocator()),
+                network,
+                cluster.getMetadataServers().stream()
+                        .map(server -> server.getHost().getAddress())
+                        .toList(),
+                Token.NONE,
+                Duration.ofMinutes(1),
+                _ -> {});
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+
+        var ping = metadata.callLeader(MetadataRequest.newBuilder().setPing(Empty.getDefaultInstance()));
+        cluster.runFor(Duration.ofSeconds(pauseSeconds));
+
+        assertThat(network.connectionCount()).hasValueBetween(expectedMinCount, expectedMaxCount);
+        cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
+        assertThat(cluster.waitForResult(ping).hasFailure()).isFalse();
     }
 
     @Test
@@ -269,6 +312,30 @@ class MetadataAccessTest extends SimulatedClientFixture {
                         .getServer()
                         .getIsLeader())
                 .isFalse();
+    }
+
+    private record CountingNetwork(Network delegate, boolean detectsUnreachableHost, AtomicInteger connectionCount)
+            implements Network {
+        @Override
+        @SuppressWarnings("unchecked") // The proxy forwards to a connection of that type.
+        public <Q extends Message, R extends Message> Connection<Q> connect(
+                Protocol<Q, R> protocol, String address, EventLoop loop, ConnectionListener<R> listener) {
+            connectionCount.incrementAndGet();
+            Connection<Q> connection = delegate.connect(protocol, address, loop, listener);
+            return Reflection.newProxy(
+                    Connection.class,
+                    (_, method, arguments) -> method.getName().equals("detectsUnreachableHost")
+                            ? detectsUnreachableHost
+                            : method.invoke(connection, arguments));
+        }
+
+        @Override
+        public <Q extends Message, R extends Message> void listen(
+                Protocol<Q, R> protocol,
+                Supplier<EventLoop> loopSupplier,
+                Function<Connection<R>, ConnectionListener<Q>> acceptor) {
+            delegate.listen(protocol, loopSupplier, acceptor);
+        }
     }
 
     private void loseNextEditReply(boolean hasFailover) {
