@@ -84,7 +84,7 @@ public record ClientConfig(
                 metadataAddresses,
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(60),
-                24 << 20,
+                32 << 20,
                 // The JVM's limit on direct memory defaults to its maximum heap size.
                 Math.min(512 << 20, runtime.maxMemory() / 4),
                 8 << 20,

@@ -61,6 +61,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> reserveResult;
     private @Nullable Failure lastProblem;
+
+    /** Set while an idle writer has lost a chunk, and lets the writers with a waiting flush go first. */
+    private EventLoop.@Nullable Timer deferredReplacements;
+
     private WriteBuffer.State bufferState;
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
@@ -224,16 +228,29 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         if (chunk.equals(chunks.getActiveChunk())) {
             leaveActiveChunk();
         }
+        if (isWaiting) {
+            startReplacements();
+            advanceStream();
+        } else if (deferredReplacements == null) {
+            deferredReplacements = loop.schedule(group.drawDeferralNanos(), this::advanceStream);
+        }
+    }
+
+    private void startReplacements() {
         // A fault that breaks every new pipeline must not consume chunks at full speed.
         creator.delayNextAttempt();
         creator.postponeReplacements();
         remainingDiversifyingChunkCount = MAX_DIVERSIFYING_CHUNK_COUNT;
-        advanceStream();
     }
 
     private void advanceStream() {
         if (phase != Phase.WRITING) {
             return;
+        }
+        if (deferredReplacements != null) {
+            deferredReplacements.cancel();
+            deferredReplacements = null;
+            startReplacements();
         }
         bufferState = buffer.drainBatches(window);
         sendPackets();

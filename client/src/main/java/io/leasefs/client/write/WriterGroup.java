@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The writers of one loop, and what they share. The budget and the suspects are shared with the other loops too. */
 public final class WriterGroup {
     private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long DEFERRAL_NANOS_PER_WRITER = 500_000;
+    private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(400).toNanos();
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientLoop loop;
@@ -155,6 +157,12 @@ public final class WriterGroup {
         }
         exhaustionHandler.run();
         return false;
+    }
+
+    /** Returns a random delay that spreads a step which all writers of the loop take at once. */
+    long drawDeferralNanos() {
+        long maxNanos = Math.min(writers.size() * DEFERRAL_NANOS_PER_WRITER, MAX_DEFERRAL_NANOS);
+        return loop.getEventLoop().getRandom().nextLong(maxNanos + 1);
     }
 
     void recordFailure(Failure failure) {

@@ -24,7 +24,7 @@ final class NettyEventLoop implements EventLoop {
 
     NettyEventLoop(ThreadFactory threadFactory, UncaughtExceptionHandler exceptionHandler) {
         // A Netty group would report its termination on a non-daemon thread, which delays JVM exit by a second.
-        this.ioLoop = new SingleThreadIoEventLoop(null, threadFactory, coalescer.createIoFactory());
+        this.ioLoop = new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoFactory(() -> coalescer));
         this.exceptionHandler = exceptionHandler;
     }
 

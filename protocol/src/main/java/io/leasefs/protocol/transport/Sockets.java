@@ -7,7 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -23,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.nio.channels.spi.SelectorProvider;
 import java.nio.charset.StandardCharsets;
 
 /** The socket implementation (epoll where available, else NIO), options and address syntax of both planes. */
@@ -47,7 +50,13 @@ final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return createIoFactory(DefaultSelectStrategyFactory.INSTANCE);
+    }
+
+    static IoHandlerFactory createIoFactory(SelectStrategyFactory strategyFactory) {
+        return Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(0, strategyFactory)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), strategyFactory);
     }
 
     static ChannelFactory<SocketChannel> getChannelFactory() {

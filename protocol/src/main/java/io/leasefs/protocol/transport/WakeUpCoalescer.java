@@ -1,9 +1,6 @@
 package io.leasefs.protocol.transport;
 
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.IntSupplier;
 import java.util.concurrent.locks.LockSupport;
 
@@ -14,10 +11,6 @@ import java.util.concurrent.locks.LockSupport;
 final class WakeUpCoalescer implements SelectStrategy {
     private long intervalNanos;
     private long lastWakeUpNanos = System.nanoTime();
-
-    IoHandlerFactory createIoFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> this) : Sockets.createIoFactory();
-    }
 
     void setIntervalNanos(long intervalNanos) {
         this.intervalNanos = intervalNanos;

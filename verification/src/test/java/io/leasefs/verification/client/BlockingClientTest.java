@@ -142,7 +142,7 @@ class BlockingClientTest {
 
     @Test
     void interruptedWriteReportsItsBytesAndLeavesStreamUsable() throws Exception {
-        byte[] expectedBytes = generateBytes(0, 30_000_000);
+        byte[] expectedBytes = generateBytes(0, (int) config.streamBufferBytes() + 13_000_000);
         try (LeaseFsOutputStream output = client.createFile("/interrupted")) {
             InterruptedIOException interruption;
             for (LocalNode server : cluster.getChunkServers()) {
