@@ -47,8 +47,13 @@ An extension of the load after the last fault, meant for slow cores, was reverte
 let a slow recovery pass. `BlackBoxFaultTest` had failed twice with `TOO_FEW_SUCCESSES` on two busy cores before it. On two
 idle cores a restart of all nine JVMs takes over 20 s, and a whole run held 433 operations, so several types succeeded
 only once. A window that holds the same CPU time on every machine (3 s on 16 cores, 24 s on two) was tried next. The
-review below found it less strict, so it was reverted too, as was the change to `ControlPlaneTest`. Both tests can
-therefore still fail on a slow or overloaded machine.
+review below found it less strict, so it was reverted too, as was the change to `ControlPlaneTest`.
+
+`BlackBoxFaultTest` then failed again on two cores, with 4 renames tried in 108 s. A warm-up alone was judged less strict,
+because its successes would satisfy the check whatever happened after the faults. `ProgressCheck` was judged as strict for
+every promise: before the first fault and after the last, the same clients must complete a new edit within 30 s, which is
+P6's bound, and every type within 60 s. Runs that recover in 3 to 33 s now pass, and repair gains the check's duration. Runs
+whose clients never recover now fail. `ControlPlaneTest` can still fail on an overloaded machine.
 
 ## With access control, the trash and operator procedures
 

@@ -82,6 +82,8 @@ public final class Load implements AutoCloseable {
                     () -> worker.runOperation(HadoopClient.NAMESPACE_TYPES, hadoop::sendRequest),
                     MAX_STEP_DELAY_MILLIS);
             startWorker(new WriterWorker(hadoop, recorder, targets, createRandom())::runLease, MAX_STEP_DELAY_MILLIS);
+            startWorker(
+                    new WriterWorker(hadoop, recorder, targets, createRandom())::runCopy, MAX_RARE_STEP_DELAY_MILLIS);
             startReader(recorder, HadoopClient.READ_TYPES, hadoop::sendRequest);
             deleters.add(hadoop::sendRequest);
         });

@@ -19,6 +19,7 @@ final class WriterWorker {
     private static final double CREATE_PROBABILITY = 0.1;
     private static final double TAKEOVER_PROBABILITY = 0.3;
     private static final int MAX_FLUSH_COUNT = 60;
+    private static final int MAX_COPY_WRITE_COUNT = 120;
     private static final int MAX_DELAY_MILLIS = 20;
     private static final int MAX_ABANDONED_WRITER_COUNT = 2;
 
@@ -64,6 +65,21 @@ final class WriterWorker {
             writeAndFlush(opened.get());
             opened.get().writeRecords(random);
             opened.get().flushRecords();
+        }
+    }
+
+    /** Writes up to several small chunks before the first flush point, as a copy of a file does. */
+    void runCopy() throws IOException, InterruptedException {
+        long writerId = targets.allocateWriterId();
+        String path = targets.getNewFilePath(writerId);
+        Optional<RecordWriter> created = RecordWriter.createFile(client, recorder, path, writerId);
+        if (created.isPresent()) {
+            int maxDelayMillis = random.nextInt(1, MAX_DELAY_MILLIS);
+            for (int remainingCount = random.nextInt(MAX_COPY_WRITE_COUNT); remainingCount > 0; remainingCount--) {
+                created.get().writeRecords(random);
+                Thread.sleep(random.nextInt(maxDelayMillis));
+            }
+            waitForResult(created.get().closeFile().copy());
         }
     }
 
