@@ -43,11 +43,18 @@ final class LoadOptions {
             throws IOException, InterruptedException {
         try (History history = new History(historyFile);
                 Load _ = Load.startLoad(history, clientFactory, clientCount, seed, extraLoad)) {
+            // Without faults of its own, the harness does not know when the cluster is healthy.
+            if (!faults.isEmpty()) {
+                ProgressCheck.waitForEveryOperationType(history, "before the first fault");
+            }
             new FaultSchedule(faults, seed, duration).injectFaults(faultConcurrency, step -> {
                 var invocation = history.recordInvocation("faults", Request.forScope(OperationType.FAULT, step));
                 history.recordCompletion(invocation, Response.OK);
                 System.err.printf("%8.3f s  %s%n", invocation.invokeNanos() / 1e9, step);
             });
+            if (!faults.isEmpty()) {
+                ProgressCheck.waitForEveryOperationType(history, "after the last fault");
+            }
         }
     }
 }

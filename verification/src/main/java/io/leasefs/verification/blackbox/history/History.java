@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A history file, open for appending. Each operation is one JSON line before it is sent and another, with the
@@ -28,6 +29,7 @@ public final class History implements AutoCloseable {
 
     private final Writer output;
     private final long originNanos;
+    private final Map<OperationType, Long> lastSuccessIdsByType = new ConcurrentHashMap<>();
     private long nextId;
 
     /** Opens {@code file}. If it exists, ids and the clock continue after its last operation. */
@@ -68,6 +70,9 @@ public final class History implements AutoCloseable {
     }
 
     public Operation recordCompletion(Operation invocation, Response response) {
+        if (response.outcome() == Outcome.OK) {
+            lastSuccessIdsByType.merge(invocation.request().type(), invocation.id(), Math::max);
+        }
         return appendOperation(new Operation(
                 invocation.id(),
                 invocation.client(),
@@ -75,6 +80,15 @@ public final class History implements AutoCloseable {
                 getNanoTime(),
                 invocation.request(),
                 response));
+    }
+
+    public synchronized long getNextId() {
+        return nextId;
+    }
+
+    /** Returns whether an operation of {@code type} with an id of at least {@code firstId} has succeeded. */
+    public boolean hasSucceededSince(OperationType type, long firstId) {
+        return lastSuccessIdsByType.getOrDefault(type, 0L) >= firstId;
     }
 
     private long getNanoTime() {

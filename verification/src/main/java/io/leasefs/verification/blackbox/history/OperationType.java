@@ -69,6 +69,10 @@ public enum OperationType {
         };
     }
 
+    public boolean isFinalCheck() {
+        return this == FINAL_READ || this == FINAL_REPLICATION || this == FINAL_TREE;
+    }
+
     public boolean isNamespaceRead() {
         return this == STAT || this == LIST || this == FINAL_TREE;
     }
