@@ -49,11 +49,8 @@ final class LogFragmentationTest {
         fixture.scheduler.runFor(MAINTENANCE_TIME);
 
         assertContiguous(replicas, REPLICA_COUNT);
-        assertThat(sumSegmentBytes()).isLessThan(REPLICA_COUNT * REPLICA_BYTES * 3L / 2);
-        int[] laterOperationCount = {0};
-        fixture.simulatedDisk.observeOperations(_ -> laterOperationCount[0]++);
-        fixture.scheduler.runFor(Duration.ofMinutes(10));
-        assertThat(laterOperationCount[0]).isZero();
+        assertThat(fixture.sumSegmentBytes()).isLessThan(REPLICA_COUNT * REPLICA_BYTES * 3L / 2);
+        assertThat(fixture.countDiskOperations(Duration.ofMinutes(10))).isZero();
     }
 
     @Test
@@ -150,7 +147,7 @@ final class LogFragmentationTest {
             }
             fixture.scheduler.runFor(MAINTENANCE_TIME);
             // Only the batches of the three last deletions may remain.
-            assertThat(sumSegmentBytes()).as("seed %d", seed).isLessThanOrEqualTo(3L * Disk.BLOCK_BYTES);
+            assertThat(fixture.sumSegmentBytes()).as("seed %d", seed).isLessThanOrEqualTo(3L * Disk.BLOCK_BYTES);
         }
     }
 
@@ -315,13 +312,6 @@ final class LogFragmentationTest {
         for (StoredReplica replica : replicas) {
             assertThat(verifyRange(replica, 0, REPLICA_BYTES)).isEqualTo(REPLICA_BYTES);
         }
-    }
-
-    private long sumSegmentBytes() {
-        return fixture.simulatedDisk.listFileSizes().entrySet().stream()
-                .filter(file -> file.getKey().endsWith(".segment"))
-                .mapToLong(file -> file.getValue())
-                .sum();
     }
 
     private StoreFixture createFixture(long seed) {

@@ -29,7 +29,7 @@ final class LogMaintenanceTest {
         deleteReplicas(writeInterleavedReplicas(), _ -> true);
         fixture.scheduler.runFor(Duration.ofSeconds(10));
 
-        assertThat(sumSegmentBytes()).isZero();
+        assertThat(fixture.sumSegmentBytes()).isZero();
         assertThat(fixture.restartStore()).isEmpty();
     }
 
@@ -37,12 +37,8 @@ final class LogMaintenanceTest {
     void compactsAroundSurvivingSealedAndOpenReplicasAndThenStops() throws IOException {
         List<StoredReplica> survivors = deleteReplicas(writeInterleavedReplicas(), index -> index >= 4);
         fixture.scheduler.runFor(Duration.ofSeconds(30));
-        int[] laterOperationCount = {0};
-        fixture.simulatedDisk.observeOperations(_ -> laterOperationCount[0]++);
-        fixture.scheduler.runFor(Duration.ofMinutes(10));
-
-        assertThat(laterOperationCount[0]).isZero();
-        assertThat(sumSegmentBytes()).isLessThan(4L * REPLICA_BYTES * 3 / 2);
+        assertThat(fixture.countDiskOperations(Duration.ofMinutes(10))).isZero();
+        assertThat(fixture.sumSegmentBytes()).isLessThan(4L * REPLICA_BYTES * 3 / 2);
         verifyReplicas(survivors, 4);
         verifyReplicas(fixture.restartStore(), 4);
     }
@@ -88,7 +84,9 @@ final class LogMaintenanceTest {
 
             verifyReplicas(fixture.restartStore(), 4);
             fixture.scheduler.runFor(Duration.ofSeconds(30));
-            assertThat(sumSegmentBytes()).as("seed %d", seed).isLessThan(4L * REPLICA_BYTES * 3 / 2 + SEGMENT_BYTES);
+            assertThat(fixture.sumSegmentBytes())
+                    .as("seed %d", seed)
+                    .isLessThan(4L * REPLICA_BYTES * 3 / 2 + SEGMENT_BYTES);
             verifyReplicas(fixture.restartStore(), 4);
         }
         assertThat(interruptedCount).isBetween(100, 199);
@@ -112,7 +110,7 @@ final class LogMaintenanceTest {
             fixture = createFixture(seed);
             writeInterleavedReplicas();
             fixture.host.cutPower();
-            for (Map.Entry<String, Integer> segment : listSegments()) {
+            for (Map.Entry<String, Integer> segment : fixture.listSegments()) {
                 // Batches start at block boundaries, so half of the flips aim at a table.
                 int position = fixture.scheduler.getRandom().nextInt(segment.getValue());
                 fixture.simulatedDisk.flipBit(segment.getKey(), seed % 2 == 0 ? position : position % 64);
@@ -169,16 +167,6 @@ final class LogMaintenanceTest {
         for (StoredReplica replica : replicas) {
             assertThat(verifyRange(replica, 0, REPLICA_BYTES)).isEqualTo(REPLICA_BYTES);
         }
-    }
-
-    private long sumSegmentBytes() {
-        return listSegments().stream().mapToLong(Map.Entry::getValue).sum();
-    }
-
-    private List<Map.Entry<String, Integer>> listSegments() {
-        return fixture.simulatedDisk.listFileSizes().entrySet().stream()
-                .filter(file -> file.getKey().endsWith(".segment"))
-                .toList();
     }
 
     private static StoreFixture createFixture(long seed) {

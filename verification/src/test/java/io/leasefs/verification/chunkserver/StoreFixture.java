@@ -28,7 +28,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** A restartable store on a simulated loop, over a simulated disk or a real directory. */
@@ -141,5 +143,23 @@ final class StoreFixture implements AppendListener {
     @Override
     public void onAppendFailure(IOException cause) {
         appendFailures.add(cause);
+    }
+
+    /** Advances the simulation by {@code duration}, and returns the number of disk operations in that time. */
+    int countDiskOperations(Duration duration) {
+        var operationCount = new AtomicInteger();
+        simulatedDisk.observeOperations(_ -> operationCount.incrementAndGet());
+        scheduler.runFor(duration);
+        return operationCount.get();
+    }
+
+    long sumSegmentBytes() {
+        return listSegments().stream().mapToLong(Map.Entry::getValue).sum();
+    }
+
+    List<Map.Entry<String, Integer>> listSegments() {
+        return simulatedDisk.listFileSizes().entrySet().stream()
+                .filter(file -> file.getKey().endsWith(".segment"))
+                .toList();
     }
 }

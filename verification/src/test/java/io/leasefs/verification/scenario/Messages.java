@@ -28,7 +28,6 @@ final class Messages {
     static final Predicate<Envelope> SLICE = matchReport(ReportMessage::hasSlice);
     static final Predicate<Envelope> FENCE_RESULT = matchReport(ReportMessage::hasFenceResults);
 
-    static final Predicate<Envelope> COMMAND = matchCommand(_ -> true);
     static final Predicate<Envelope> FENCE = matchCommand(command -> command.getFencesCount() > 0);
     static final Predicate<Envelope> SEAL = matchCommand(command -> command.getSealsCount() > 0);
     static final Predicate<Envelope> DELETE = matchCommand(command -> command.getDeletesCount() > 0);
