@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the gRPC server and channels. Thread-safe. */
 final class ControlPlane implements AutoCloseable {
+    static {
+        FrameLogRedirector.installRedirector();
+    }
+
     private static final int MAX_IO_THREAD_COUNT = 4;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 2 << 20;
     private static final int MAX_CALLS_PER_SOCKET = 1024;

@@ -133,8 +133,27 @@ class SecureClusterTest {
 
     @Test
     void logsNoPartOfTokenAtTraceLevel() throws Exception {
-        ProcessBuilder command = commands.createProcessBuilder("mkdir", "/traced");
-        command.environment().put("LEASEFS_JAVA_OPTIONS", "-Dleasefs.log.level=TRACE");
+        assertLogHasNoPartOfToken("-Dleasefs.log.level=TRACE");
+    }
+
+    @Test
+    void logsNoPartOfTokenAtTheDefaultLevelOfLogback() throws Exception {
+        Path configFile = Files.writeString(cluster.nodes().getDirectory().resolve("logback.xml"), """
+                <configuration>
+                  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+                    <target>System.err</target>
+                    <encoder><pattern>%level %msg%n</pattern></encoder>
+                  </appender>
+                  <root><appender-ref ref="stderr"/></root>
+                </configuration>
+                """);
+
+        assertLogHasNoPartOfToken("-Dlogback.configurationFile=" + configFile);
+    }
+
+    private void assertLogHasNoPartOfToken(String javaOption) throws Exception {
+        ProcessBuilder command = commands.createProcessBuilder("mkdir", "-p", "/traced");
+        command.environment().put("LEASEFS_JAVA_OPTIONS", javaOption);
         ByteString tokenPart =
                 Token.readFile(cluster.nodes().getTokenFile()).revealBytes().substring(8, 24);
 
