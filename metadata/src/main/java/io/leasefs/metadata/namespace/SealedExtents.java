@@ -2,29 +2,38 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import io.leasefs.metadata.wire.FileRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The contiguous extents and the versions of a file's sealed chunks, at 8 bytes per chunk. Immutable.
+ * The contiguous extents and the versions of a file's sealed chunks, at 4 bytes per chunk. Immutable.
  *
  * <p>It stores chunks up to the last nonempty one; a higher index reads as empty. Successive versions of one file
  * share {@code endOffsets}: an append writes only beyond {@code count}, which no older version reads, so it takes
  * amortized constant time and never disturbs a snapshot.
  */
 public final class SealedExtents {
-    static final SealedExtents EMPTY = new SealedExtents(new long[0], 0, new long[0]);
+    static final SealedExtents EMPTY = new SealedExtents(IntArrays.EMPTY_ARRAY, IntArrays.EMPTY_ARRAY, 0, new long[0]);
 
-    private final long[] endOffsets;
+    /** The low 32 bits of each end offset. */
+    private final int[] endOffsets;
+
+    /** The chunks at which the high 32 bits grow by one, in ascending order. An extent is shorter than 2^32 bytes. */
+    private final int[] carryIndexes;
+
     private final int count;
 
     /** Pairs of a first chunk index and the version that holds from that index on. */
     private final long[] versionRuns;
 
-    private SealedExtents(long[] endOffsets, int count, long[] versionRuns) {
+    private SealedExtents(int[] endOffsets, int[] carryIndexes, int count, long[] versionRuns) {
         this.endOffsets = endOffsets;
+        this.carryIndexes = carryIndexes;
         this.count = count;
         this.versionRuns = versionRuns;
     }
@@ -45,11 +54,17 @@ public final class SealedExtents {
 
     public long getEndOffset(int chunkIndex) {
         int storedIndex = Math.min(chunkIndex, count - 1);
-        return storedIndex < 0 ? 0 : endOffsets[storedIndex];
+        if (storedIndex < 0) {
+            return 0;
+        }
+        long carryCount = Math.abs(Arrays.binarySearch(carryIndexes, storedIndex) + 1);
+        return (carryCount << Integer.SIZE) | Integer.toUnsignedLong(endOffsets[storedIndex]);
     }
 
     public boolean isEmpty(int chunkIndex) {
-        return getStartOffset(chunkIndex) == getEndOffset(chunkIndex);
+        return chunkIndex < 0
+                || chunkIndex >= count
+                || endOffsets[chunkIndex] == (chunkIndex == 0 ? 0 : endOffsets[chunkIndex - 1]);
     }
 
     /** Returns the version of a nonempty chunk. For an empty chunk the result has no meaning. */
@@ -78,7 +93,7 @@ public final class SealedExtents {
         int highIndex = count;
         while (lowIndex < highIndex) {
             int middleIndex = (lowIndex + highIndex) >>> 1;
-            if (endOffsets[middleIndex] <= offset) {
+            if (getEndOffset(middleIndex) <= offset) {
                 lowIndex = middleIndex + 1;
             } else {
                 highIndex = middleIndex;
@@ -89,18 +104,21 @@ public final class SealedExtents {
 
     /** Adds a nonempty chunk at or after {@link #getCount}. The chunks before it that are not stored are empty. */
     SealedExtents appendChunk(int chunkIndex, long endOffset, long version) {
-        long[] offsets = chunkIndex < endOffsets.length
+        int[] offsets = chunkIndex < endOffsets.length
                 ? endOffsets
                 : Arrays.copyOf(endOffsets, chunkIndex + 1 + chunkIndex / 2);
-        Arrays.fill(offsets, count, chunkIndex, getLength());
-        offsets[chunkIndex] = endOffset;
+        Arrays.fill(offsets, count, chunkIndex, (int) getLength());
+        offsets[chunkIndex] = (int) endOffset;
+        int[] carries = endOffset >>> Integer.SIZE == carryIndexes.length
+                ? carryIndexes
+                : Ints.concat(carryIndexes, new int[] {chunkIndex});
         long[] runs = versionRuns;
         if (getVersion(chunkIndex) != version) {
             runs = Arrays.copyOf(runs, runs.length + 2);
             runs[runs.length - 2] = chunkIndex;
             runs[runs.length - 1] = version;
         }
-        return new SealedExtents(offsets, chunkIndex + 1, runs);
+        return new SealedExtents(offsets, carries, chunkIndex + 1, runs);
     }
 
     /** Returns the first {@code length} bytes of the extents, without spare capacity. */
@@ -109,20 +127,21 @@ public final class SealedExtents {
             return EMPTY;
         }
         int keptCount = findChunk(length - 1) + 1;
-        long[] offsets = Arrays.copyOf(endOffsets, keptCount);
-        offsets[keptCount - 1] = length;
+        int[] offsets = Arrays.copyOf(endOffsets, keptCount);
+        offsets[keptCount - 1] = (int) length;
         int keptRunLength = versionRuns.length;
         while (keptRunLength > 0 && versionRuns[keptRunLength - 2] >= keptCount) {
             keptRunLength -= 2;
         }
-        return new SealedExtents(offsets, keptCount, Arrays.copyOf(versionRuns, keptRunLength));
+        return new SealedExtents(
+                offsets, trimCarries(carryIndexes, length), keptCount, Arrays.copyOf(versionRuns, keptRunLength));
     }
 
     void encodeInto(FileRecord.Builder record) {
         ByteBuffer lengths = ByteBuffer.allocate(count * Integer.BYTES);
-        long startOffset = 0;
+        int startOffset = 0;
         for (int chunkIndex = 0; chunkIndex < count; chunkIndex++) {
-            lengths.putInt((int) (endOffsets[chunkIndex] - startOffset));
+            lengths.putInt(endOffsets[chunkIndex] - startOffset);
             startOffset = endOffsets[chunkIndex];
         }
         record.setExtentLengths(UnsafeByteOperations.unsafeWrap(lengths.array()));
@@ -141,15 +160,24 @@ public final class SealedExtents {
         if (lengths.length == 0) {
             return EMPTY;
         }
-        long[] offsets = new long[lengths.length / Integer.BYTES];
+        int[] offsets = new int[lengths.length / Integer.BYTES];
+        var carries = new IntArrayList();
         ByteBuffer lengthBuffer = ByteBuffer.wrap(lengths);
         long endOffset = 0;
         for (int chunkIndex = 0; chunkIndex < offsets.length; chunkIndex++) {
             endOffset += Integer.toUnsignedLong(lengthBuffer.getInt(chunkIndex * Integer.BYTES));
-            offsets[chunkIndex] = endOffset;
+            offsets[chunkIndex] = (int) endOffset;
+            if (endOffset >>> Integer.SIZE > carries.size()) {
+                carries.add(chunkIndex);
+            }
         }
         long[] runs = new long[record.getVersionRunsCount()];
         Arrays.setAll(runs, record::getVersionRuns);
-        return new SealedExtents(offsets, offsets.length, runs);
+        return new SealedExtents(offsets, trimCarries(carries.elements(), endOffset), offsets.length, runs);
+    }
+
+    private static int[] trimCarries(int[] carries, long length) {
+        int carryCount = (int) (length >>> Integer.SIZE);
+        return carryCount == 0 ? IntArrays.EMPTY_ARRAY : Arrays.copyOf(carries, carryCount);
     }
 }
