@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class ImageScheduler implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(ImageScheduler.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** After a load the processors are needed for the replay and the reports, which take 20 s per GB of image. */
+    private static final long DELAY_NANOS_PER_LOADED_BYTE = 20;
 
     private final LogLimits limits;
     private final ImageStore store;
@@ -50,6 +55,7 @@ final class ImageScheduler implements AutoCloseable {
 
     synchronized void recordLoadedImage(long index, long sizeBytes) {
         imageIndex = index;
+        retryNanos = System.nanoTime() + sizeBytes * DELAY_NANOS_PER_LOADED_BYTE;
         backlogEntryCount = 0;
         backlogBytes = 0;
         imageSizeBytes = sizeBytes;
@@ -96,12 +102,33 @@ final class ImageScheduler implements AutoCloseable {
             // JRaft takes no second snapshot at the index of the first.
             node.apply(new Task(ByteBuffer.allocate(0), _ -> {}));
         } else {
-            node.snapshot(_ -> finishSaving());
+            ObsoleteFile previousImage = openStoredImage();
+            node.snapshot(status -> finishSaving(previousImage, status.isOk()));
         }
     }
 
-    private synchronized void finishSaving() {
+    private @Nullable ObsoleteFile openStoredImage() {
+        try {
+            Optional<Path> snapshot = store.findLatestSnapshot();
+            return snapshot.isEmpty() ? null : new ObsoleteFile(snapshot.get().resolve(ImageStore.IMAGE_FILE));
+        } catch (IOException e) {
+            logger.debug("The stored image is damaged or was just replaced", e);
+            return null;
+        }
+    }
+
+    /** JRaft has deleted {@code previousImage} by now, unless saving failed or a follower is downloading it. */
+    private synchronized void finishSaving(@Nullable ObsoleteFile previousImage, boolean isReplaced) {
         isSaving = false;
+        if (previousImage != null) {
+            Thread.startVirtualThread(() -> {
+                try (previousImage) {
+                    previousImage.freeBlocks(() -> !isReplaced || imageThread.isShutdown());
+                } catch (IOException e) {
+                    logger.warn("Cannot shrink the deleted image: {}", e.toString());
+                }
+            });
+        }
     }
 
     /** Writes {@code image}, which covers every recorded entry. Only a successful {@code done} permits a purge. */

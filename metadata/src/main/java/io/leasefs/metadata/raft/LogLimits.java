@@ -10,7 +10,7 @@ package io.leasefs.metadata.raft;
  *     less on a small disk
  */
 record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long throttleBytes, long reserveBytes) {
-    private static final int IMAGE_SIZE_DIVISOR = 8;
+    private static final int IMAGE_SIZE_DIVISOR = 12;
     private static final int THROTTLE_FACTOR = 4;
 
     static LogLimits fromImageThreshold(long imageThresholdBytes) {
@@ -21,7 +21,8 @@ record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long t
     /**
      * Returns the limits for a member whose image has {@code imageSizeBytes}. The log is purged up to the previous image,
      * so a member that downloads an image must finish within one threshold of log. With a threshold proportional to the
-     * image, that holds at any size if the download is IMAGE_SIZE_DIVISOR times as fast as the log grows.
+     * image, that holds at any size if the download is IMAGE_SIZE_DIVISOR times as fast as the log grows. A larger
+     * threshold would lengthen the replay at a restart.
      */
     LogLimits scaleToImage(long imageSizeBytes) {
         long thresholdBytes = Math.max(imageThresholdBytes, imageSizeBytes / IMAGE_SIZE_DIVISOR);

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * the next, so a crash never leaves a gap. Any I/O failure is fatal, and no later append succeeds.
  */
 final class SegmentLog implements LogStorage {
+    /** Freeing many blocks at once delays the syncs of appends; see {@link ObsoleteFile}. */
+    private static final long PURGE_STEP_BYTES = 8 << 20;
+
     private final Path directory;
     private final long segmentSizeBytes;
     private final StorageDevice device;
@@ -158,14 +161,18 @@ final class SegmentLog implements LogStorage {
     }
 
     /**
-     * Deletes the segments that were obsolete at the previous call, and never the last one. The delay lets a read
+     * Deletes segments that were obsolete at the previous call, and never the last one. The delay lets a read
      * finish that JRaft began before it truncated the prefix; JRaft treats a missing entry as corruption.
      */
     synchronized void purgeSegments() throws IOException {
+        long purgedBytes = 0;
         for (LogSegment segment : segmentsByFirstIndex.values()) {
-            if (segment.getNextIndex() > purgeableIndex || segment.equals(findLastSegment())) {
+            if (segment.getNextIndex() > purgeableIndex
+                    || segment.equals(findLastSegment())
+                    || purgedBytes >= PURGE_STEP_BYTES) {
                 break;
             }
+            purgedBytes += segment.getSizeBytes();
             deleteSegment(segment);
         }
         purgeableIndex = firstIndexKept;
