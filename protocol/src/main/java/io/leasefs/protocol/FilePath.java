@@ -21,7 +21,7 @@ public record FilePath(ImmutableList<String> names) {
      *     or contains a control character, {@code .} or {@code ..}
      */
     public static FilePath parse(String text) throws LeaseFsException {
-        boolean isPrintableAscii = isPrintableAscii(text);
+        boolean isPrintableAscii = text.length() <= MAX_PATH_BYTES && isPrintableAscii(text);
         if (text.length() > MAX_PATH_BYTES || (!isPrintableAscii && countUtf8Bytes(text) > MAX_PATH_BYTES)) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "path is longer than %d bytes of UTF-8", MAX_PATH_BYTES);
@@ -80,9 +80,10 @@ public record FilePath(ImmutableList<String> names) {
         return "/" + String.join("/", names);
     }
 
+    @SuppressWarnings("LoopOverCharArray") // Without uncommon traps, charAt tests the encoding at every call.
     private static boolean isPrintableAscii(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+        for (char character : text.toCharArray()) {
+            if (character < ' ' || character > '~') {
                 return false;
             }
         }

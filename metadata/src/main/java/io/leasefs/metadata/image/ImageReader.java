@@ -57,7 +57,7 @@ public final class ImageReader {
                     new MetadataState(ImageBlock.parseFrom(reader.readBlock()).getHeader());
             Queue<FutureTask<DecodedBlock>> pendingBlocks = new ArrayDeque<>();
             for (byte[] block = reader.readBlock(); block.length > 0; block = reader.readBlock()) {
-                pendingBlocks.add(startDecoding(block, workerPool, fileVisitor));
+                pendingBlocks.add(startDecoding(state, block, workerPool, fileVisitor));
                 if (pendingBlocks.size() == MAX_PENDING_BLOCK_COUNT) {
                     state.loadBlock(finishDecoding(pendingBlocks.remove()));
                 }
@@ -71,10 +71,11 @@ public final class ImageReader {
     }
 
     private static FutureTask<DecodedBlock> startDecoding(
-            byte[] block, Executor workerPool, Consumer<FileInode> fileVisitor) {
+            MetadataState state, byte[] block, Executor workerPool, Consumer<FileInode> fileVisitor) {
         var task = new FutureTask<>(() -> {
             DecodedBlock decodedBlock = DecodedBlock.decodeBlock(ImageBlock.parseFrom(block));
             Iterables.filter(decodedBlock.inodes(), FileInode.class).forEach(fileVisitor);
+            state.linkBlock(decodedBlock);
             return decodedBlock;
         });
         workerPool.execute(task);

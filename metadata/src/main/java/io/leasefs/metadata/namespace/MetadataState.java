@@ -47,7 +47,7 @@ public final class MetadataState {
     private long appliedIndex;
     private Maintenance maintenance;
 
-    /** Starts to load an image. {@link #loadBlock} and {@link #finishLoading} complete the state. */
+    /** Starts to load an image. {@link #linkBlock}, {@link #loadBlock} and {@link #finishLoading} complete the state. */
     public MetadataState(ImageHeader header) {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
@@ -75,6 +75,11 @@ public final class MetadataState {
         return state;
     }
 
+    /** Adds the directory entries of a block. Any thread may call it, also during {@link #loadBlock}. */
+    public void linkBlock(DecodedBlock block) {
+        namespaceLoader.linkInodes(block.inodes());
+    }
+
     public void loadBlock(DecodedBlock block) {
         block.sessions().forEach(sessions::loadSession);
         block.inodes().forEach(namespaceLoader::loadInode);
@@ -85,7 +90,7 @@ public final class MetadataState {
                 namespace.getInode(Inode.ROOT_ID) instanceof DirectoryInode root
                         && root.parentId() == Inode.NO_PARENT_ID,
                 "the root is not a directory without a parent");
-        namespaceLoader.rebuildIndexes();
+        namespaceLoader.finishLoading();
     }
 
     public StateSnapshot takeSnapshot() {

@@ -301,10 +301,6 @@ public final class Namespace {
         }
     }
 
-    Iterator<Inode> iterateInodes() {
-        return inodes.iterateInodes();
-    }
-
     /** Queues a directory without a parent for {@link #reclaimInodes}. */
     void markDetached(DirectoryInode directory) {
         detachedDirectoryIds.add(directory.id());

@@ -3,49 +3,82 @@ package io.leasefs.metadata.namespace;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Fills an empty {@link Namespace} with the inodes of an image, and checks that they form trees. */
-record NamespaceLoader(Namespace namespace, IdAllocator idAllocator, TrashEditor trashEditor) {
-    /** Adds an inode from an image. {@link #rebuildIndexes} must follow the last one. */
+final class NamespaceLoader {
+    private final Namespace namespace;
+    private final IdAllocator idAllocator;
+    private final TrashEditor trashEditor;
+
+    /** Each index is guarded by its monitor. A child may be linked before its directory is loaded. */
+    private final Map<Long, DirectoryIndex> indexesByDirectoryId = new ConcurrentHashMap<>();
+
+    NamespaceLoader(Namespace namespace, IdAllocator idAllocator, TrashEditor trashEditor) {
+        this.namespace = namespace;
+        this.idAllocator = idAllocator;
+        this.trashEditor = trashEditor;
+    }
+
+    /** Adds the directory entries of {@code inodes}. Any thread may call it. */
+    void linkInodes(List<Inode> inodes) {
+        for (int index = 0; index < inodes.size(); ) {
+            long parentId = inodes.get(index).parentId();
+            if (parentId <= 0) {
+                index++;
+                continue;
+            }
+            DirectoryIndex childIds = getIndex(parentId);
+            synchronized (childIds) {
+                for (; index < inodes.size() && inodes.get(index).parentId() == parentId; index++) {
+                    Inode inode = inodes.get(index);
+                    long siblingId = childIds.putChild(inode.name(), inode.id());
+                    checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
+                }
+            }
+        }
+    }
+
+    /** Adds an inode from an image. {@link #finishLoading} must follow the last one, and all {@link #linkInodes}. */
     void loadInode(Inode inode) {
         checkArgument(namespace.findInode(inode.id()) == null, "inode id %s occurs twice", inode.id());
-        // Linking now overlaps with the decoding of later blocks. Only a moved inode can precede its parent.
-        if (followsParent(inode)) {
-            linkLoadedInode(inode);
-        }
+        checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
+        checkArgument(
+                inode.parentId() >= Inode.TRASH_PARENT_ID,
+                "inode %s has the invalid parent id %s",
+                inode.id(),
+                inode.parentId());
         switch (inode) {
             case FileInode file -> namespace.putFile(file);
-            case DirectoryInode directory -> namespace.putDirectory(directory);
+            case DirectoryInode directory ->
+                namespace.putDirectory(new DirectoryInode(
+                        directory.id(),
+                        directory.parentId(),
+                        directory.name(),
+                        directory.modificationTimeMillis(),
+                        directory.retentionMillis(),
+                        getIndex(directory.id())));
             case TrashEntry entry -> namespace.putTrashEntry(entry);
+        }
+        if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
+            namespace.markDetached(namespace.getDirectory(inode.id()));
         }
     }
 
-    /** Links the remaining loaded inodes, and throws unless all form trees. */
-    void rebuildIndexes() {
+    /** Throws unless the loaded inodes form trees. */
+    void finishLoading() {
         trashEditor.checkEntries();
         var rootedDirectoryIds = new LongOpenHashSet();
-        namespace.iterateInodes().forEachRemaining(inode -> {
-            checkArgument(idAllocator.isInodeIdIssued(inode.id()), "inode id %s was never issued", inode.id());
-            if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
-                namespace.markDetached(namespace.getDirectory(inode.id()));
-            } else if (inode.parentId() != Inode.NO_PARENT_ID
-                    && inode.parentId() != Inode.TRASH_PARENT_ID
-                    && !followsParent(inode)) {
-                linkLoadedInode(inode);
-            }
-            if (inode instanceof DirectoryInode) {
-                checkAncestors(inode, rootedDirectoryIds);
-            }
-        });
+        for (long directoryId : indexesByDirectoryId.keySet()) {
+            checkAncestors(namespace.getDirectory(directoryId), rootedDirectoryIds);
+        }
+        indexesByDirectoryId.clear();
     }
 
-    private static boolean followsParent(Inode inode) {
-        return inode.parentId() > 0 && inode.parentId() < inode.id();
-    }
-
-    private void linkLoadedInode(Inode inode) {
-        long siblingId = namespace.getDirectory(inode.parentId()).childIds().putChild(inode.name(), inode.id());
-        checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
+    private DirectoryIndex getIndex(long directoryId) {
+        return indexesByDirectoryId.computeIfAbsent(directoryId, _ -> new DirectoryIndex());
     }
 
     /** Refuses a cycle, on which every walk to the root would hang. Each directory is visited once in all. */

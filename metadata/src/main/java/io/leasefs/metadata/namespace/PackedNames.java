@@ -40,10 +40,17 @@ class PackedNames {
         }
         long abbreviation = abbreviateName(name, 0, name.length);
         int lowIndex = startIndex;
-        int highIndex = nameCount - 1;
-        for (int index = startIndex; index < nameCount; index++) {
-            lowIndex += (int) ((abbreviations[index] - abbreviation) >>> (Long.SIZE - 1));
-            highIndex -= (int) ((abbreviation - abbreviations[index]) >>> (Long.SIZE - 1));
+        long[] values = abbreviations;
+        if (nameCount > startIndex && abbreviation > values[nameCount - 1]) {
+            // Recordings are mostly created, and so loaded, in ascending order.
+            return -nameCount - 1;
+        }
+        for (int index = startIndex, endIndex = nameCount; index < endIndex; index++) {
+            lowIndex += (int) ((values[index] - abbreviation) >>> (Long.SIZE - 1));
+        }
+        int highIndex = lowIndex - 1;
+        while (highIndex + 1 < nameCount && values[highIndex + 1] == abbreviation) {
+            highIndex++;
         }
         while (lowIndex <= highIndex) {
             int index = (lowIndex + highIndex) >>> 1;
@@ -110,7 +117,10 @@ class PackedNames {
 
     /** Returns 0 if {@code name} starts with the common prefix, and otherwise the order of the prefix and the name. */
     private int comparePrefix(byte[] name) {
-        return Arrays.compareUnsigned(names, 0, commonPrefixLength, name, 0, Math.min(name.length, commonPrefixLength));
+        return commonPrefixLength == 0
+                ? 0
+                : Arrays.compareUnsigned(
+                        names, 0, commonPrefixLength, name, 0, Math.min(name.length, commonPrefixLength));
     }
 
     private void rebuildAbbreviations() {
