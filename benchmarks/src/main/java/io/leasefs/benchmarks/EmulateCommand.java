@@ -12,6 +12,8 @@ import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,8 +62,26 @@ final class EmulateCommand {
                 description = "The credentials directory of the chunk servers.")
         Path credentialsDirectory;
 
+        @Option(
+                names = "--start",
+                paramLabel = "INDEX",
+                description = "The first server that this process runs. Default: 0.")
+        int startIndex;
+
+        @Option(
+                names = "--end",
+                paramLabel = "INDEX",
+                description = "The index after its last server. Default: --chunk-servers.")
+        @Nullable
+        Integer endIndex;
+
         @Override
         protected void runCommand() throws IOException, InterruptedException {
+            int endServerIndex = Objects.requireNonNullElse(endIndex, sizeOptions.chunkServerCount);
+            if (startIndex < 0 || startIndex >= endServerIndex || endServerIndex > sizeOptions.chunkServerCount) {
+                throw createUsageError("--start %d and --end %d must be a nonempty range within --chunk-servers %d"
+                        .formatted(startIndex, endServerIndex, sizeOptions.chunkServerCount));
+            }
             MetadataNodeConfig config = loadMetadataServerConfig();
             try (var servers = new EmulatedChunkServers(
                     sizeOptions.createNamespace(),
@@ -69,7 +89,7 @@ final class EmulateCommand {
                     config.memberAddresses(),
                     NodeCredentials.load(credentialsDirectory, NodeRole.CHUNK_SERVER),
                     CommandObserver.NONE)) {
-                servers.startServers(0, sizeOptions.chunkServerCount);
+                servers.startServers(startIndex, endServerIndex);
                 Thread.currentThread().join();
             }
         }

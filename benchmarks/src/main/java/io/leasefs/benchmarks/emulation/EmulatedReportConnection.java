@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An emulated chunk server's report stream to one metadata server, with a real server's timeouts. Confined to its loop. */
 final class EmulatedReportConnection implements ConnectionListener<ReportCommand> {
-    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 20;
-    private static final long MAX_RECONNECT_DELAY_NANOS = 500_000_000;
+    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 120;
+    private static final long MAX_RECONNECT_DELAY_NANOS = 1_000_000_000;
 
     private final EmulatedChunkServer server;
     private final String address;
     private @Nullable Connection<ReportMessage> connection;
     private @Nullable LeaderTerm acknowledgedTerm;
+    private boolean hasReceived;
     private int sentSliceCount;
     private int unansweredHeartbeatCount;
 
@@ -38,9 +39,8 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
         acknowledgedTerm = null;
         sentSliceCount = 0;
         unansweredHeartbeatCount = 0;
+        hasReceived = false;
         sendMessage(ReportMessage.newBuilder().setHello(server.describeServer()));
-        sendMessage(ReportMessage.newBuilder()
-                .setChanges(ReplicaChanges.newBuilder().addAllReplicas(server.inventory.listNonCurrentReplicas())));
     }
 
     /** Closes the connection, and opens the next one after a delay if the server is running then. */
@@ -55,7 +55,7 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
     }
 
     void sendMessage(ReportMessage.Builder message) {
-        if (connection != null) {
+        if (connection != null && (hasReceived || message.hasHello())) {
             connection.send(message.setSeenPosition(server.getSeenPosition()).build());
         }
     }
@@ -78,6 +78,11 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
     @Override
     public void onMessage(ReportCommand command, ByteBuf payload) {
         unansweredHeartbeatCount = 0;
+        if (!hasReceived) {
+            hasReceived = true;
+            sendMessage(ReportMessage.newBuilder()
+                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(server.inventory.listNonCurrentReplicas())));
+        }
         if (command.hasTerm()) {
             server.runCommand(this, command);
         }
