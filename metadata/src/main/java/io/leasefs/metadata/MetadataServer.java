@@ -13,6 +13,7 @@ import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.overview.OverviewPager;
 import io.leasefs.metadata.report.LocationStore;
+import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.storage.StorageManager;
@@ -50,6 +51,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final MetadataSettings settings;
     private final AccessFilter accessFilter;
     private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
+    private final ReportAcceptor reportAcceptor =
+            new ReportAcceptor(connection -> getStorage().acceptConnection(connection));
     private MetadataState state = MetadataState.createEmpty();
     private LocationStore locations = new LocationStore();
     private @Nullable StorageManager storage;
@@ -81,7 +84,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                         editLog,
                         refusedConnections,
                         (request, callback) -> accessFilter.handleRequest(connection, request, callback)));
-        network.listen(Protocols.REPORT, () -> loop, connection -> getStorage().acceptConnection(connection));
+        network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }
 
     /** Returns the applied state, which an image may replace. Only the loop's thread may use it. */
@@ -95,6 +98,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         LogEntry entry = LogEntry.parseFrom(data);
         List<MetadataResponse> responses = state.applyEntry(index, entry);
         currentStorage.onEntryApplied();
+        // A damaged image is never installed, and the member may then be refilled from the log alone.
+        reportAcceptor.resumeAccepting();
         if (leader != null) {
             leader.onEntryApplied(entry, responses);
         }
@@ -106,6 +111,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         LOG.info("Leading in term {} from index {}", term, state.getAppliedIndex());
         leader = new Leader(term, loop, editLog, settings, state, getStorage());
         leader.start();
+        reportAcceptor.resumeAccepting();
         refusedConnections.forEach(ClientConnection::announceElection);
         refusedConnections.clear();
     }
@@ -128,10 +134,16 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     @Override
     public Runnable readImage(InputStream input) throws IOException {
         // The heap need not hold two states. A member that reads an image applies no entry before it is installed.
-        loop.execute(() -> replaceState(MetadataState.createEmpty(), new LocationStore()));
+        loop.execute(() -> {
+            reportAcceptor.suspendAccepting();
+            replaceState(MetadataState.createEmpty(), new LocationStore());
+        });
         var loadedLocations = new LocationStore();
         MetadataState loadedState = ImageReader.readImage(input, workerPool, loadedLocations::addFile);
-        return () -> replaceState(loadedState, loadedLocations);
+        return () -> {
+            replaceState(loadedState, loadedLocations);
+            reportAcceptor.resumeAccepting();
+        };
     }
 
     private void replaceState(MetadataState newState, LocationStore newLocations) {

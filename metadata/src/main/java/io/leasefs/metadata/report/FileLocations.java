@@ -23,6 +23,7 @@ final class FileLocations {
     private static final long SLOT_MASK = (1L << SLOT_BITS) - 1;
     private static final int PACKED_BITS = 3 * SLOT_BITS;
     private static final long OVERFLOW_FLAG = Long.MIN_VALUE;
+    private static final int WORDS_PER_CACHE_LINE = 8;
 
     private long[] words = LongArrays.EMPTY_ARRAY;
     private @Nullable Int2ObjectOpenHashMap<IntArrayList> overflowSlots;
@@ -142,6 +143,16 @@ final class FileLocations {
         words[chunkIndex] = word | OVERFLOW_FLAG;
         replicaCount++;
         return true;
+    }
+
+    /** Loads the words below {@code chunkLimit} into the processor's cache. The result has no meaning. */
+    long prefetchWords(int chunkLimit) {
+        int length = Math.min(words.length, chunkLimit);
+        long sum = length == 0 ? 0 : words[length - 1];
+        for (int chunkIndex = 0; chunkIndex < length; chunkIndex += WORDS_PER_CACHE_LINE) {
+            sum += words[chunkIndex];
+        }
+        return sum;
     }
 
     long getWord(int chunkIndex) {

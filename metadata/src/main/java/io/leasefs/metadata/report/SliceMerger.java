@@ -4,6 +4,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -12,23 +13,23 @@ import org.jspecify.annotations.Nullable;
  * Records the slices of several servers in a {@link LocationTable}, in one pass in file id order.
  *
  * <p>One server's replicas lie several memory pages apart in the table, so a slice by itself costs a TLB miss and two
- * cache misses per replica. Merged slices share the pages. The remaining misses overlap, because the replicas that are
- * recorded under one acquisition of a monitor pass through three short loops instead of one long one.
- * The loops store no reference, because each store would pay for a type check and for the collector's barriers.
+ * cache misses per replica. A shard run that many slices cover is therefore loaded sequentially first. Otherwise a short
+ * loop loads only the reported words, so that their misses overlap.
  */
 final class SliceMerger {
     private static final int MAX_REPLICAS_PER_LOCK = 256;
     private static final int PAGES_PER_RUN = 1 << (LocationTable.SHARD_RUN_SHIFT - LocationShard.PAGE_SHIFT);
+
+    private static final int MIN_SLICES_FOR_RUN_PREFETCH = 64;
+    private static final int MAX_PREFETCHED_CHUNKS_PER_FILE = 128;
 
     private final LocationTable table;
     private final long[] fileIds = new long[MAX_REPLICAS_PER_LOCK];
     private final int[] chunkIndexes = new int[MAX_REPLICAS_PER_LOCK];
     private final long[] versions = new long[MAX_REPLICAS_PER_LOCK];
 
-    /** The pages of run {@code runNumber}. A page that was replaced since is empty, so its replicas become unmatched. */
+    /** The pages of the current run. A page that was replaced since is empty, so its replicas become unmatched. */
     private final @Nullable FileLocations[][] pages = new FileLocations[PAGES_PER_RUN][];
-
-    private long runNumber = -1;
 
     /** Never read. The store keeps the compiler from removing the loads that fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -43,16 +44,30 @@ final class SliceMerger {
         var unfinishedSlices = new PriorityQueue<SliceCursor>(
                 (left, right) -> Long.compare(left.reader.getFileId(), right.reader.getFileId()));
         slices.stream().filter(slice -> !slice.isEmpty).forEach(unfinishedSlices::add);
+        List<SliceCursor> runSlices = new ArrayList<>();
         while (!unfinishedSlices.isEmpty()) {
-            SliceCursor slice = unfinishedSlices.remove();
-            if (applyRun(slice) && !slice.isAborted()) {
-                unfinishedSlices.add(slice);
+            long fileId = unfinishedSlices.element().reader.getFileId();
+            while (!unfinishedSlices.isEmpty()
+                    && LocationTable.isSameShardRun(
+                            fileId, unfinishedSlices.element().reader.getFileId())) {
+                runSlices.add(unfinishedSlices.remove());
             }
+            LocationShard shard = table.getShard(fileId);
+            boolean prefetchesRun = runSlices.size() >= MIN_SLICES_FOR_RUN_PREFETCH;
+            synchronized (shard.mergeLock) {
+                loadPages(shard, fileId, prefetchesRun);
+                for (SliceCursor slice : runSlices) {
+                    if (applyRun(slice, shard, prefetchesRun) && !slice.isAborted()) {
+                        unfinishedSlices.add(slice);
+                    }
+                }
+            }
+            runSlices.clear();
         }
     }
 
     /** Records the current replica and the following ones of its shard run. Returns whether the slice has more. */
-    private boolean applyRun(SliceCursor slice) {
+    private boolean applyRun(SliceCursor slice, LocationShard shard, boolean isRunPrefetched) {
         SliceReader reader = slice.reader;
         int length = 0;
         boolean hasReplica;
@@ -65,21 +80,32 @@ final class SliceMerger {
         } while (hasReplica
                 && length < MAX_REPLICAS_PER_LOCK
                 && LocationTable.isSameShardRun(fileIds[0], reader.getFileId()));
-        LocationShard shard = table.getShard(fileIds[0]);
         synchronized (shard) {
-            loadPages(shard);
-            prefetchWords(length);
+            if (!isRunPrefetched) {
+                prefetchWords(length);
+            }
             addReplicas(slice, length);
         }
         return hasReplica;
     }
 
-    private void loadPages(LocationShard shard) {
-        if (fileIds[0] >>> LocationTable.SHARD_RUN_SHIFT != runNumber) {
-            runNumber = fileIds[0] >>> LocationTable.SHARD_RUN_SHIFT;
+    private void loadPages(LocationShard shard, long fileId, boolean prefetchesRun) {
+        long firstPageNumber = (fileId >>> LocationTable.SHARD_RUN_SHIFT) * PAGES_PER_RUN;
+        synchronized (shard) {
             for (int pageIndex = 0; pageIndex < PAGES_PER_RUN; pageIndex++) {
-                pages[pageIndex] = shard.findPage((runNumber * PAGES_PER_RUN + pageIndex) << LocationShard.PAGE_SHIFT);
+                pages[pageIndex] = shard.findPage((firstPageNumber + pageIndex) << LocationShard.PAGE_SHIFT);
+                if (prefetchesRun) {
+                    // The first pass loads the array headers, on which the loop bounds of the second depend.
+                    prefetchPage(pages[pageIndex], 1);
+                    prefetchPage(pages[pageIndex], MAX_PREFETCHED_CHUNKS_PER_FILE);
+                }
             }
+        }
+    }
+
+    private void prefetchPage(@Nullable FileLocations[] page, int chunkLimit) {
+        for (FileLocations locations : page) {
+            loadSink += locations == null ? 0 : locations.prefetchWords(chunkLimit);
         }
     }
 

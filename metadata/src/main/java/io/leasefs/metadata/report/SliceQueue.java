@@ -19,7 +19,7 @@ final class SliceQueue {
     /** While one group is collected, the workers apply the others. */
     private static final int GROUP_COUNT = 4;
 
-    private static final int BATCHES_PER_GROUP = 4;
+    private static final int BATCHES_PER_GROUP = 2;
     private static final long MAX_GROUP_DELAY_NANOS = 250_000_000;
 
     private final EventLoop loop;

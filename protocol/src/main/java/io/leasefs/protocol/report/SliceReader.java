@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /** Decodes one {@link SealedSlice}, without an allocation per replica. */
 public final class SliceReader {
-    private static final int MIN_REPLICA_BYTES = 3;
+    private static final int MIN_REPLICA_BYTES = 2;
 
     private final byte[] bytes;
     private final CodedInputStream input;
@@ -30,25 +30,29 @@ public final class SliceReader {
 
     /** Advances to the next replica. Returns false at the end of the slice, and from its first malformed replica on. */
     public boolean readReplica() {
-        if (length - offset < MIN_REPLICA_BYTES || (bytes[offset] | bytes[offset + 1] | bytes[offset + 2]) < 0) {
+        if (length - offset < MIN_REPLICA_BYTES
+                || (bytes[offset] | bytes[offset + 1]) < 0
+                || (bytes[offset + 1] & 1) != 0) {
             return offset < length && readLongReplica();
         }
         fileId += bytes[offset];
-        chunkIndex = bytes[offset + 1];
-        version = bytes[offset + 2];
+        chunkIndex = bytes[offset + 1] >> 1;
         offset += MIN_REPLICA_BYTES;
         return !isMalformed;
     }
 
-    /** Reads a replica that is truncated or has a varint of several bytes. */
+    /** Reads a replica that is truncated, or has a version or a varint of several bytes. */
     private boolean readLongReplica() {
         try {
             input.skipRawBytes(offset - input.getTotalBytesRead());
             fileId += input.readUInt64();
-            chunkIndex = input.readUInt32();
-            version = input.readUInt64();
+            long indexAndFlag = input.readUInt64();
+            chunkIndex = (int) (indexAndFlag >>> 1);
+            if ((indexAndFlag & 1) != 0) {
+                version = input.readUInt64();
+            }
             offset = input.getTotalBytesRead();
-            isMalformed |= chunkIndex < 0;
+            isMalformed |= indexAndFlag >>> 1 > Integer.MAX_VALUE;
         } catch (IOException error) {
             isMalformed = true;
         }

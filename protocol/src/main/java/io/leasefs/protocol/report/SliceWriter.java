@@ -11,17 +11,21 @@ public final class SliceWriter {
     private final ByteString.Output bytes = ByteString.newOutput();
     private final CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     private long previousFileId;
+    private long previousVersion;
 
     /** Appends a replica whose chunk id is above that of the previous one. */
     public void addReplica(long fileId, int chunkIndex, long version) {
         try {
             output.writeUInt64NoTag(fileId - previousFileId);
-            output.writeUInt32NoTag(chunkIndex);
-            output.writeUInt64NoTag(version);
+            output.writeUInt64NoTag((Integer.toUnsignedLong(chunkIndex) << 1) | (version == previousVersion ? 0 : 1));
+            if (version != previousVersion) {
+                output.writeUInt64NoTag(version);
+            }
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
         previousFileId = fileId;
+        previousVersion = version;
     }
 
     public SealedSlice buildSlice(boolean isLast) {
