@@ -22,9 +22,9 @@ give space back, and it scatters a replica.
 ## Decision
 
 The log is the default. The flush wait matters most, and on the customer's shape its p99 is a third of the file store's,
-and a twentieth or less during repair. It loses on cold reads of small flushes, on random deletions and on restart time,
-so the file store stays as an option. Two changes would remove most of that, and are not built: verifying open replicas
-after the server listens, and rewriting a sealed replica with many small extents contiguously while the disk is idle.
+and a twentieth or less during repair. It lost on cold reads of small flushes, on random deletions and on restart time,
+so the file store stays as an option. [Defragmentation and a sequential scan](defragmentation.md) have since reversed
+the first and the last. The measurements below precede them.
 
 ## Measurements on disks capped to hard-disk figures
 

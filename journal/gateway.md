@@ -34,5 +34,28 @@ There were three gaps.
    guess was the benchmark's HTTP client, but curl needs 1.8 to 2.1 ms too. On a loaded machine, a request without a
    cluster call took 0.1 to 0.25 ms, a `HEAD` 2.1 ms and a range 3.1 ms, so the cost is the linearizable open. A cache of
    open files would serve replaced files and revoked tokens, and was rejected.
-3. **One download** reaches 1.0 to 2.7 GB/s, against 6.2 to 8.8. One thread copies and writes 64 KiB at a time. A larger
-   buffer is the next thing to measure.
+3. **One download** reaches 1.0 to 2.7 GB/s, against 6.2 to 8.8. One thread copies and writes 64 KiB at a time.
+
+### Downloads and ranges, second attempt
+
+Six gateways on one cluster, read in turn four times by a client that discards the bytes:
+
+| Gateway | 64 MiB downloads, GB/s | 1 MiB range, median ms |
+|---|---|---|
+| before | 1.42, 1.92, 1.88, 1.66 | 6.3, 5.5, 5.5, 5.2 |
+| **read-ahead knows where the response ends (kept)** | 1.62, 1.99, 1.70, 1.58 | 4.2, 4.8, 5.5, 4.6 |
+| and a buffer of 256 KiB (`ed02965`, reverted) | 1.44, 1.44, 1.38, 1.42 | 4.2, 4.2, 4.3, 4.2 |
+| and of 1 MiB | 1.82, 1.87, 1.71, 1.59 | |
+| 256 KiB and Reno, through a preloaded library | 2.20, 2.01, 2.02, 1.99 | |
+| no buffer: each packet is written from the receive buffer | 1.57, 1.37, 1.32, 1.24 | |
+
+The guess that the copy or the buffer's size limits a download was wrong. The sending thread is busy, but 81% of it is
+the kernel, and a third is at the unlock after waking the receiver; the copy is about 14%. A C program that only writes reaches 2.6 to
+3.6 GB/s with BBR. Java's sockets cannot select Reno, and it would help on loopback only.
+
+The kept change matters more on hard disks than here: a range used to fetch up to twice its length beyond its end.
+Reading that code also showed that each stalled download could hold a block of 1 MiB outside the memory budget.
+
+With compiled code a 4 KiB range takes 2.3 ms and a `HEAD` 2.4 ms. A scheduler trace shows about 30 thread wake-ups per
+request, most of them for the call to the leader and its ReadIndex round. Reading speculatively during the open would
+therefore gain nothing.

@@ -89,6 +89,44 @@ because each would list the chunks again and so depend on the leader.
 
 The servers were still compiling in the first runs, so no gain with 16 streams is shown. There all 16 cores are busy.
 
+## Sixteen streams
+
+With Reno on both sides, 16 streams reach 0.8 to 1.2 times HDFS. HDFS had no short-circuit reads and no native library,
+and its client verified checksums, so both sides do the same work per byte. `measure-loopback.c` does that work and nothing
+else, with 16 connections on the same 16 cores (EPYC family 26, other cores busy). GB/s, one 2 s run per figure:
+
+| The file was cached by | receive | and CRC32C | and a copy | and 8 MiB of buffers per stream |
+|---|---|---|---|---|
+| a file copy | 45 | 42 | 38 | 33 |
+| 64 KiB writes, as in HDFS | | | 41, 43, 45, 42 | 37 |
+| reads without read-ahead, as in the log store | 36 | | 35 | 31 |
+
+So twice HDFS, 29 GB/s, is within 7% of what C reaches with our buffers and pages, and LeaseFS is at 37 to 50% of that.
+A profile at 14 GB/s:
+
+| Share of 16 cores | |
+|---|---|
+| 16% | the kernel's copy to the client |
+| 14% | the copy to the caller, from a buffer that another core has just written |
+| 3% | CRC32C |
+| 33% | the rest of the kernel: `sendfile` and TCP page by page, wake-ups 4%, `mincore` 3% |
+| 20% | Java code and the JVMs; no method has more than 0.5% |
+| 14% | idle |
+
+Nothing that was tried is kept:
+
+| Tried | GB/s | Beside |
+|---|---|---|
+| 16 I/O threads, alternated five times | 12.8, 12.1, 11.7, 14.3, 13.7 | 12.5, 12.4, 12.3, 12.2, 13.5 |
+| 16 threads and read-ahead of 2 MiB, 1 MiB, 512 and 256 KiB | 11.1, 11.9, 12.8, 8.2 | 12.7 |
+| huge pages for the client's `malloc` | 11.3 | 11.5, 12.7 |
+| the segments cached by a sequential read, which allows large folios | 15.8, 14.3, 13.6 | 12.2 to 13.5 |
+
+The last gains a sixth, but the server could get it only by reading far more than a request, or by writing through the
+page cache. Both cost a hard disk more than a loopback figure is worth. The remaining option is to receive on the caller's
+thread, as HDFS and the C program do. It was not built: it is a second read path with its own sockets, TLS and hedging, which the
+simulator could not run.
+
 ## Readers beside feeds
 
 500 feeds of 32 KiB/s with 50 followers, 10 s each, one run each on one cluster:
