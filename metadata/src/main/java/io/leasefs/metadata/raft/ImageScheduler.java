@@ -3,13 +3,11 @@ package io.leasefs.metadata.raft;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -100,7 +98,7 @@ final class ImageScheduler implements AutoCloseable {
         }
         if (needsNewIndex) {
             // JRaft takes no second snapshot at the index of the first.
-            node.apply(new Task(ByteBuffer.allocate(0), _ -> {}));
+            StateMachineBridge.appendEmptyEntry(node);
         } else {
             ObsoleteFile previousImage = openStoredImage();
             node.snapshot(status -> finishSaving(previousImage, status.isOk()));

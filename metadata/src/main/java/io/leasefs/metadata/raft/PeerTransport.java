@@ -6,13 +6,13 @@ import com.google.protobuf.Message;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A member's outbound requests, filtered by its vote gate, and their responses. Any thread may send. */
@@ -44,12 +44,11 @@ final class PeerTransport implements AutoCloseable {
         return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
     }
 
-    /** Closes the channels to all other addresses. A later request opens one again. */
-    void retainChannels(Collection<String> addresses) {
+    /** Closes the channels to the selected addresses. A later request opens one again. */
+    void closeChannels(Predicate<String> isSelected) {
         List<PeerChannel> removedChannels;
         synchronized (this) {
-            Map<String, PeerChannel> otherChannels =
-                    Maps.filterKeys(channelsByAddress, address -> !addresses.contains(address));
+            Map<String, PeerChannel> otherChannels = Maps.filterKeys(channelsByAddress, isSelected::test);
             removedChannels = List.copyOf(otherChannels.values());
             otherChannels.clear();
         }
@@ -104,6 +103,6 @@ final class PeerTransport implements AutoCloseable {
         synchronized (this) {
             isClosed = true;
         }
-        retainChannels(List.of());
+        closeChannels(_ -> true);
     }
 }

@@ -230,8 +230,11 @@ final class RaftMember implements AutoCloseable {
     private void refreshMembership() {
         Membership latest = gate.getLatestMembership(readLoggedMembership());
         if (!latest.equals(membership)) {
+            List<String> oldAddresses = Memberships.listAddresses(membership);
+            List<String> newAddresses = Memberships.listAddresses(latest);
             membership = latest;
-            transport.retainChannels(Memberships.listAddresses(latest));
+            // A server that is being added is in neither list, and may have a probe or an image installation running.
+            transport.closeChannels(address -> oldAddresses.contains(address) && !newAddresses.contains(address));
         }
     }
 
