@@ -9,9 +9,10 @@ that had written none of it followed one flush and one lease recovery, and then 
 |---|---|
 | Read the flush path, from `LeaseFsOutputStream` through `LogWriter` to the seal, and the recovery path, from `LeaseClock` to `FileEditor.finishRecovery` | no protocol fault; the splits below |
 | Read `cli`, `gateway`, `http`, `monitoring`, `metadata` without Raft and images, four fifths of `benchmarks`, half of the simulator, and most cluster fixtures | three bugs, and most duplicates |
+| Read the product and harness code that was added during the review | a fourth bug, and stale comments |
 | Search for equal or same-shape runs of 6 lines | 324 pairs, of which 313 matched by shape alone. The 120 largest were nearly all constructors, options and protobuf fields |
 | Search for equal runs of 38 tokens, without constructors and field lists | 27 pairs, of which 5 were worth merging |
-| Count the uses of each method name, constant and protobuf field | no dead member. A name count misses an unused method whose name another class uses |
+| Count the uses of each method name, constant and protobuf field | one unused test constant. A name count misses an unused method whose name another class uses |
 | List every word of every identifier, and the first word of every method | the renames below |
 | List the methods above 44 lines | 9 outside the tests; 4 were split |
 
@@ -26,12 +27,14 @@ were only searched.
 | A restored leader that waited for its chunk servers refused every request, but `/health/ready` answered 200 | `restore_waits_for_servers` makes it not ready (`RestoreReadinessTest`) |
 | `bench leases --gateway` cast its store to the wrong class; `edits` and `namespace` failed only after creating their directory | a usage error (`BenchmarkCommandTest`) |
 | `bench leases` waited for killed children with `Process.onExit`, which can wait for another process with the same pid | `waitFor`, as in the local cluster. It has no test, because it needs a reused pid |
+| New code shrank a replaced image in steps, and checked for other hard links only before the new image was written. A `cp -al` in between got a truncated copy | the descriptor's link count is read just before (`ObsoleteFileTest`). A second link of our own would also work, but a crash would leave it behind |
 
 ## Changes
 
 | Finding | Now |
 |---|---|
 | `ChunkReconciler` also counted unknown replicas and planned copies | `UnknownReplicas`, `CopyPlanner` |
+| `ChunkWriter` also probed late pipelines | `PipelineMonitor` |
 | `Namespace` also loaded and checked images | `NamespaceLoader` |
 | `AsyncClient` also resolved the lengths of open files | `StatusReader` |
 | Repair and recovery each had a queue that drains in bounded steps, and each built fence commands | `WorkQueue`, `CommandSender.addFence` |
@@ -39,7 +42,7 @@ were only searched.
 | Seven classes wrapped `CRC32C` | `Crc32c`. Three test classes compute it by themselves |
 | Seven places defined a server in service | `isInService` |
 | A chunk server parsed its file four times, a metadata server three times and a gateway twice | once |
-| Durable rename, recursive delete, `--json` fields, a required `--config`, the measurement of a benchmark, and three pieces of test set-up stood two to four times | once each |
+| Durable rename, recursive delete, `--json` fields, a required `--config`, the measurement of a benchmark, and five pieces of test set-up stood two to four times | once each |
 | Census, survey, duties, forgetful, victim, verdict, impostor, disturb | `SealedChunkState`, `GroupStatus`, `OverviewCollector`, `RolledBackMemberTest` and other technical terms |
 
 ## Left, and why
@@ -47,10 +50,11 @@ were only searched.
 | Finding | Reason |
 |---|---|
 | `close`, `start`, `stop`, `kill`, `write`, `flush` and the like have no noun | The receiver is the noun, as in the JDK |
-| `ReplicaManager`, `LeaseFsFileSystem` and `SimulatedLogMember` exceed 400 lines | The first is the only writer of one table. The others implement one wide interface |
+| `ChunkWriter`, `ReplicaManager`, `AsyncClient`, `LeaseFsFileSystem` and `SimulatedLogMember` exceed 400 lines | The first two are one state machine each. The others implement one wide interface |
 | `MetadataState.applyEdit` and three more methods have about 45 lines | Each is one exhaustive `switch`. The fifth, `ChunkServer.createServices`, only connects objects |
 | `MetadataProbe` resembles the client's `DirectCall` | It returns failures as responses, and shortens its timeouts once a majority has answered |
 | Four rate limits add a cost to a "charged until" time | Each is one or two lines, on three different clocks |
 | The `with` methods of `ClientConfig`, `FileInode` and `ClusterOptions` repeat every component | Java has no derived record creation, and a builder would be longer |
 | The simulator's namespace model repeats the namespace's rules | It is the specification, and must not share code with what it checks |
 | The leader limits repair to 50 MB/s per server, so a `copy.rate` above that does not speed it up | A lower value still protects one slow server. The setting's page now says so. No setting was unused |
+| Another process that still reads a replaced image sees it shrink | That cannot be detected. Its copy fails the image's verification, and `admin backup` is the supported copy |

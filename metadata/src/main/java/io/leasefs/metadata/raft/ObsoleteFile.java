@@ -1,13 +1,17 @@
 package io.leasefs.metadata.raft;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,19 +22,17 @@ final class ObsoleteFile implements Closeable {
     private static final long STEP_BYTES = 8 << 20;
     private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
 
-    private final Path path;
+    private final Object fileKey;
     private final FileChannel channel;
-    private final boolean hasOtherLinks;
 
     ObsoleteFile(Path path) throws IOException {
-        this.path = path;
-        hasOtherLinks = !Files.getAttribute(path, "unix:nlink").equals(1);
+        fileKey = Files.getAttribute(path, "fileKey");
         channel = FileChannel.open(path, StandardOpenOption.WRITE);
     }
 
-    /** Frees all blocks but those of the last step, if the file has been deleted. It blocks. */
+    /** Frees all blocks but those of the last step, if the file has no name left. It blocks. */
     void freeBlocks(BooleanSupplier isCancelled) throws IOException {
-        if (hasOtherLinks || !Files.notExists(path)) {
+        if (!isUnlinked()) {
             return;
         }
         while (channel.size() > STEP_BYTES && !isCancelled.getAsBoolean()) {
@@ -44,5 +46,20 @@ final class ObsoleteFile implements Closeable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    /** An operator may add a hard link at any time, and Java has no fstat, so the descriptor is inspected in /proc. */
+    private boolean isUnlinked() throws IOException {
+        for (Path descriptor : MoreFiles.listFiles(Path.of("/proc/self/fd"))) {
+            try {
+                Map<String, Object> attributes = Files.readAttributes(descriptor, "unix:fileKey,nlink");
+                if (fileKey.equals(attributes.get("fileKey"))) {
+                    return Objects.equals(attributes.get("nlink"), 0);
+                }
+            } catch (NoSuchFileException _) {
+                // Another descriptor was closed after the listing.
+            }
+        }
+        return false;
     }
 }

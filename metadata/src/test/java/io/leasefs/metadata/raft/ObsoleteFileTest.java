@@ -11,18 +11,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ObsoleteFileTest {
+    enum LinkTime {
+        NEVER,
+        BEFORE_OPEN,
+        AFTER_OPEN
+    }
+
     @ParameterizedTest
-    @CsvSource({"true, false, 4", "true, true, 20", "false, false, 20"})
+    @CsvSource({"true, NEVER, 4", "true, BEFORE_OPEN, 20", "true, AFTER_OPEN, 20", "false, NEVER, 20"})
     void shrinksOnlyAFileThatHasNoNameLeft(
-            boolean isDeleted, boolean hasOtherLink, long expectedMebibytes, @TempDir Path directory)
-            throws IOException {
+            boolean isDeleted, LinkTime linkTime, long expectedMebibytes, @TempDir Path directory) throws IOException {
         Path path = directory.resolve("image");
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
             file.setLength(20 << 20);
-            if (hasOtherLink) {
+            if (linkTime == LinkTime.BEFORE_OPEN) {
                 Files.createLink(directory.resolve("copy"), path);
             }
             try (var obsoleteFile = new ObsoleteFile(path)) {
+                if (linkTime == LinkTime.AFTER_OPEN) {
+                    Files.createLink(directory.resolve("copy"), path);
+                }
                 if (isDeleted) {
                     Files.delete(path);
                 }
