@@ -63,7 +63,7 @@ final class MetadataRefillTest {
         flipBit(image, IMAGE_VERSION_POSITION);
 
         fixture.runCommand("metadata-server", "--config", server.getConfigFile().toString())
-                .assertFailure("format version 1, expected 3");
+                .assertFailure("format version 6, expected 4");
 
         assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
         flipBit(image, IMAGE_VERSION_POSITION);
