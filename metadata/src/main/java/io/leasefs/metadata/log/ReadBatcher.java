@@ -13,8 +13,9 @@ import java.util.function.Consumer;
 public final class ReadBatcher {
     private static final int MAX_WAITING_READS = 1 << 17;
 
-    /** Confirmed reads run in slices of this length, so that large listings do not delay edits. */
-    private static final long SLICE_NANOS = 2_000_000;
+    /** Confirmed reads run in slices of this length, so that large listings do not delay edits, and the next barrier starts
+     * before the loop runs out of reads. */
+    private static final long SLICE_NANOS = 250_000;
 
     private final EventLoop loop;
     private final EditLog editLog;
