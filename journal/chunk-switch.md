@@ -99,3 +99,17 @@ for two more than it had. One run of that sequence then gave 252 ms.
 
 The direct pings and queries above were later replaced by probes that pass down the pipeline, and a random delay before
 replacements returned. [many-machines.md](many-machines.md) says why.
+
+## A stalled disk under thousands of feeds
+
+`dense-faults:3150` had worst waits of 259, 478 and 560 ms for the stalled disk. There were two causes.
+
+- **The machine.** The stall is the scenario's last fault, and starts after 19 GB, about when the shared device's
+  write-back cache is full. In one run all six servers then got 314 MB/s together, and the wait was 4.4 s. No switch helps
+  there. `dense-stall` has the same two last faults 40 s earlier.
+- **The writer.** A trace of slow flushes showed writers that waited out the 200 ms although hundreds of others had blamed
+  the same server, and then created one or two chunks because they could not spend their last reserve. A server that was
+  the only late member three times, without a response since, is now treated like a silent one.
+
+With that, `dense-stall:3150` gave 259 ms. It was not run before the change, so the change's own gain on real processes is
+not known. It cannot help the first writers; in the simulator the fourth one switches before the timeout.

@@ -42,3 +42,22 @@ six deletions, which ran on the packets' loop as they arrived.
 
 The difference between a first and a second roll-over suggests that most of what remains is code that has never run. The
 same holds for the first fault, which is why the launcher disables uncommon traps for the nodes and the load generator.
+
+## Huge pages, and sleeping after all
+
+At 4,000 feeds a flush still cost 0.50 ms. In a profile of the chunk servers, a third of the samples were wake-ups and
+context switches, and the disk threads had a fifth. Server CPU in ms per flush, one run of 10 to 15 s each; L was busy.
+Q and L are defined in `docs/performance.md`.
+
+| Change | L | Q | p50 wait |
+|---|---|---|---|
+| none | 0.77 | 0.50 | 10 to 11 ms |
+| the buffer of direct writes is in huge pages, and outlives its segment | 0.68 | | 10 ms |
+| and an idle loop parks for up to 2 ms before it blocks on its sockets | 0.57 | 0.37 | 15 ms |
+
+The objection to sleeping was that fast streams pay too. The interval now grows with the number of continued streams, and
+is 0 up to about 250 feeds per server. Beyond that the log already spaces its syncs by more. A loop with ready sockets
+never parks.
+
+A C program showed the effect of huge pages alone on L: six writers of synced 4 MiB blocks reached 2.5 and 3.3 GB/s with
+them and 2.0 without, at 220 instead of 430 µs of CPU per write. On Q the device's rate hardly changed.

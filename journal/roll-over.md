@@ -35,7 +35,7 @@ cores, too few for eleven JVMs; its runs differ by a factor of two.
 - **The first compiler tier alone** gave 68 and 78, because the compilers take a third of the CPU in a cluster's first
   minute. It was not adopted, because servers run for months.
 - **64 MiB chunks for one stream.** The guess was that draining the pipeline at each 8 MiB boundary limits it. They gave
-  352 MB/s, against 313 and 377. The limit is not identified.
+  352 MB/s, against 313 and 377. [bulk-writes.md](bulk-writes.md) has the cause.
 
 ## The disk
 
@@ -53,7 +53,32 @@ This is the behavior of a write-back cache on the host, which a discard empties.
 lose the discards, so it was not built. `run-scenarios` now samples the device beside each run. With 9,000 feeds for 12 s on
 L, inside the cache, p99 was 26 ms. 16 streams on Q wrote 733 MB/s for 15 s, the disk's whole rate, but 510 MB/s for 60 s.
 
-## What remains
+## An inline roll-over during a failover
 
-An inline roll-over is six serial steps. After a failover about 2,000 waiting feeds take them together, through a leader
-whose request path has not been compiled yet. Returning a pipeline with the create would save one more step.
+An inline roll-over is six serial steps. A count of each step per 25 ms showed the first answer about 550 ms after the
+fault, and then 2,000 waiting feeds taking each step together, for 150 to 200 ms per step. The feed that had waited
+longest finished with the last. Meanwhile the new leader's compiler threads used seven to ten times the CPU of its loop.
+
+Worst waits of `roll-over-inline:3150` on Q, one run per row:
+
+| Closes in flight per loop | Compiler threads of metadata servers and generator | Leader killed | Leader paused | Chunk server killed |
+|---|---|---|---|---|
+| unbounded | default | 1,417 | 1,579 | 377 |
+| unbounded | at the lowest priority | 1,334 | 1,233 | 264 |
+| 96 | default | 916 | 899 | 207 |
+| 96 | at the lowest priority | 1,021 | 924 | 232 |
+| 96 | two | 810 | 763 | 239 |
+| 32 | default | 1,062 | 773 | 265 |
+| 32 | at the lowest priority | 791 | 739 | 235 |
+| 32 | two (kept) | 742 | 678 | 289 |
+| 32, and idle writers defer their replacements | two | 834 | 786 | 156 |
+
+- With the bound, feeds finish in arrival order. A queued close is sent after 1 s anyway, because the leader may hold other
+  closes for 10 s. The bound costs throughput when commits are slow: on the busy L, with commits of 50 to 100 ms, the killed
+  leader still cost 1,843 ms, against 2,046 without it.
+- Thread priorities need a JVM option that warns unless it runs as root.
+- A killed chunk server breaks a chunk of nearly every writer, and the client's loops spent 100 ms on that. A third of it
+  was one check with streams and a multiset, which all rows with a bound have as plain loops. An idle writer now seals and
+  replaces its chunks after a random delay of up to 0.5 ms per writer on its loop, at most 400 ms, or at its next flush.
+- Not built: returning a pipeline with the create, which would tax the creates of empty files, and running the leader's
+  request path on followers to compile it in advance.
