@@ -23,13 +23,58 @@ ran meanwhile, because the leader had its quorum.
 
 | Option | Verdict |
 |---|---|
-| Keep silent connections for longer | After a partition, TCP's retransmission back-off alone can exceed a lease. Not built. |
+| Keep silent connections for longer | After a partition, TCP's retransmission back-off alone can exceed a lease. Built later, with the kernel's help: see below. |
 | A longer first period in every term | Delays every recovery after every failover, and is still a guess. Not built. |
 | Expire nobody until half a period has passed in which no session of an earlier term returned, for at most six periods | Chosen. After an ordinary failover all live sessions return within a third of a period, so it adds nothing. |
 
-The same workload then lost no lease, in one run. The reconnects themselves remain: that run's worst flush wait was 30 s,
-against 4 to 7 s with 9,000 sessions. The writers share their event loops and cores with thousands of reconnecting
-clients, which is the likely cause; a run with the writers on machines of their own would show it.
+The same workload then lost no lease, in one run. The reconnects themselves remained: that run's worst flush wait was 30 s,
+against 4 to 7 s with 9,000 sessions.
+
+## Why flushes waited for a paused leader
+
+The suspects were exhausted reserves and a storm of connections. These writers fill no chunk, so they need no reserve.
+Counting the machine's connection attempts and accept queue overflows per second, beside the flush waits, showed the
+storm. Waits rose to 3 s exactly while the clients connected to both followers. With all servers paused there were waves
+of up to 17,500 attempts per second every 5 s, and 24,000 overflows per second. After the resume, waits reached 18 s and
+**2,975 of 9,000 streams lost their lease**, so on a busy machine the rule above was not enough with TLS.
+
+**Wrong guess: cryptography.** Two new JVMs that open connections one after another spend this CPU time on each, per side:
+
+| Connections | gRPC, plaintext | gRPC, TLS | Data plane, TLS, first compiler only |
+|---|---|---|---|
+| 2 to 50 | 16 ms | 21 ms | 10 to 12 ms |
+| 501 to 1,000 | 7 ms | 9 ms | 2.5 ms |
+
+BoringSSL's handshake is 0.4 ms of that. The rest is cold code and its compilation. Session resumption and cheaper
+certificates were therefore not built; the remedy is fewer connections, at other times, on other threads.
+
+| Change in `6b372c6` | Reason |
+|---|---|
+| `TCP_USER_TIMEOUT` of 5 s, and otherwise 30 s of silence | The kernel of a paused server acknowledges pings, and a partitioned one does not. That removes the objection to keeping connections. Report connections get 10 and 60 s, which spares a resumed server all full reports. |
+| A renewal searches after a random delay, one server at a time, with back-off | It has most of a lease timeout to spare. Other calls still search everywhere at once. |
+| A server announces its election to clients that it refused | Followers get one ping per second from a waiting client instead of up to 20. |
+| Metadata calls have their own loop | A handshake no longer runs between a flush and its acknowledgement. |
+
+These four were measured only together. Each cell is the worst flush wait of one run, on 16 cores of a shared machine.
+
+| State | 9,000 writers, TLS | 36,000 sessions |
+|---|---|---|
+| before | 18 s, 2,975 leases lost | 30 s (earlier run) |
+| before, with the generator options below | 23 s, 793 leases lost | |
+| `6b372c6` and soon after | 2.1 s (every 20th writer) | 11.7 s (every 20th writer), 1.6 s |
+| `ee67439` and the generator options | 442, 952 ms | 608, 264 ms |
+
+- **`ee67439`.** Clients still made about 2.5 attempts each for a paused leader. A call kept its age when it moved to the
+  new leader, so the search went on until that leader had answered. For 9,000 writers the attempts fell from about
+  25,000 in 27 s to 13,500 in 6 s, which is the expected 1.5 per client.
+- **Generator options.** After the resume, second-tier compiler threads had 45% of the 16 cores, and the writer processes had
+  G1 pauses of up to 0.57 s. They now run with ZGC and the first compiler. The second row shows that this alone gains nothing.
+- **Not explained:** the 11.7 s. About one writer in 13 was affected, which is the share of one process, and all of them
+  resumed together. The repetition with safepoint logs did not show it, and neither did any later run.
+
+While all servers are paused, attempts on the followers still overflow their accept queues, and a resumed follower
+first works through up to 4,096 abandoned sockets. With the writers on [machines of their own](many-machines.md), a 20 s
+pause of all metadata servers gave a worst wait of 446 ms, against 259 ms without a fault.
 
 ## A failover in the middle of the recovery
 

@@ -100,13 +100,64 @@ domain gets a fourth elsewhere, and the usual surplus rule removes one of the th
 rejected because it stops recordings. Two domains count as enough, or a cluster of three racks would copy everything that
 it wrote during an outage of one. An open chunk stays where it is until it is sealed.
 
-### Not fixed: killing a tenth of the servers
+### Killing a tenth of the servers
 
 With TLS on 20 machines, SIGKILL of 24 of 240 servers held flushes for up to 7.4 and 8.5 s in two runs. About 780 chunks
 broke in one second, and there were only 240 switches, so this is not the chain reaction. Creating a chunk cost about
 0.1 s of CPU time over all machines. In a profile, half of the servers' Java time was in the interpreter, 14% of the
 machine in the compiler and 16% in the thread that accepts TLS connections: each of these processes is two minutes old,
 has created about 50 replicas, and owns a sixth of a core.
+
+It reproduces on one machine: 100 servers with TLS on ten cores, one failure domain per core, and 360 feeds. The leader
+is killed, and 10 s later one domain. Worst flush waits of separate runs, in ms:
+
+| State | Leader killed | Domain killed | Sockets before the faults, whole machine |
+|---|---|---|---|
+| `6b372c6` | 569, 848 | 2,212, 2,507 | 15,500 |
+| `f9a2053`: preferred successors | 276 | 537 | 6,300 to 8,500 |
+| `dbd5229`: a refused report connection is retried once a second | 303, 261 | 373, 498 | the same |
+
+With random members, nearly every chunk opens two connections between servers, at
+[10 ms per side](lease-storms.md#why-flushes-waited-for-a-paused-leader) in such JVMs. The options were:
+
+| Option | Verdict |
+|---|---|
+| TLS session resumption | Saves at most 0.4 ms of the 10. Not built. |
+| An ahead-of-time class cache for servers | Class loading was 4 of 261 ms per server in the three seconds after the kill. Not built. |
+| `-XX:CompileThresholdScaling=0.03` | Connections 51 to 100 cost 2.8 ms instead of 5.6, but the first 50 cost 14 instead of 9. Rejected. |
+| A warm-up of 500 connections at each start | About 5 s of CPU time, and the sockets and heartbeats remain. Not built. |
+| Fixed groups of three servers | Fewest connections, but a lost server is repaired from two others. Not built. |
+| The leader remembers recent pairs | Lost at a failover, which is when they are needed. Not built. |
+| Six successors per server, from two hash rings of which one is replaced every five minutes | Chosen. It has no state, and a failure changes few pairs. |
+
+A successor is used only if it meets every placement rule and costs at most 1.5 times the random choice, so full and
+busy servers are still avoided. The price is that a server's chunks of the last ten minutes have a few dozen peers
+instead of all.
+
+The second change came from the profile: after a leader's death each server made five attempts to reach it in a second,
+and then 2.7 per second, at 4 to 5 ms each on the loop that flushes. It lowered the load while a metadata server is down
+from 0.50 to 0.36 of each core. Its effect on the worst wait is within the noise. A restarted metadata server now gets
+its reports up to 0.5 s later.
+
+The changed timing made `RepairWindowTest` fail, and the fault was real: depending on the phase of its timer, the window
+grew twice before any flush could report on the first copies. It now skips the first growth while there are flushes.
+
+On the 20 machines, the same kill of 24 servers then held flushes for 995 ms, in one run with all these changes.
+
+## 2,500 servers on 80 machines
+
+A repetition on 225 machines was planned, but that many were not available. The run used 80 of four cores, which is 7.8
+servers per core instead of 6, with half of the bytes and chunk size, and a partition of 10 s. So it is no exact
+comparison with runs B and C. [docs/performance.md](../docs/performance.md#many-machines) has its figures. The wait
+during repair fell from 11 s to 569 ms; the shares of the repair window and of the successors in that are unknown.
+
+- **Not fixed: the partition.** Its start cost 1,065 ms, as before, and its end 1,483 ms. The partition ended just as the
+  10 s timeout closed the report connections to the old leader, so about 2,400 servers connected to it again, and the
+  machines were reconnected over 1.6 s. The cause was not isolated.
+- One machine, whose tunnels had been reported as faulty before the run, did not reach the old leader again until the
+  next change of the network. That server had been elected again meanwhile, and declared the machine's 31 servers dead
+  after 15 s. They returned, after 146 copies.
+- The throughput phase followed on the same machines. The machine time ended between its reads and its writes.
 
 ## 1,000 machines: mostly lost
 
