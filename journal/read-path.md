@@ -123,9 +123,48 @@ Nothing that was tried is kept:
 | the segments cached by a sequential read, which allows large folios | 15.8, 14.3, 13.6 | 12.2 to 13.5 |
 
 The last gains a sixth, but the server could get it only by reading far more than a request, or by writing through the
-page cache. Both cost a hard disk more than a loopback figure is worth. The remaining option is to receive on the caller's
-thread, as HDFS and the C program do. It was not built: it is a second read path with its own sockets, TLS and hedging, which the
-simulator could not run.
+page cache. Both cost a hard disk more than a loopback figure is worth.
+
+## Receiving on the caller's thread
+
+HDFS and the C program receive on the thread that consumes the bytes. That was first rejected as a second read path. It
+needs none if the caller runs the event loop: `LendableLoop` lends a stream's private loop to the thread that is blocked in
+`read`, and recalls it after 10 ms with fewer than four socket polls. Checksums, hedging, failover and TLS are the same code.
+The simulator does not run the lending itself; `LendableLoopTest` and `BlockingClientTest` do.
+
+A profile by thread before the change, at 12.4 GB/s:
+
+| Share of 16 cores | Threads | Of which |
+|---|---|---|
+| 37% | client I/O | kernel copy 15.8, zeroing new 4 MiB allocator chunks 3.9, CRC32C 3.6 |
+| 28% | server read loops | kernel 20.3, including `mincore` 2.4; Java 6.2 |
+| 14% | callers | copy 10.1, the benchmark's check 1.5 |
+| 15% | idle | |
+
+`bench streams --modes read --streams 16 --warm-up 4s --duration 3s` on one cluster with one metadata server, with builds
+on the other 16 cores. A prototype with one client per thread chose the design, with one run each:
+
+| | GB/s |
+|---|---|
+| before, three times during the series | 14.6, 16.4, 14.9 |
+| before, with 32 MiB allocator chunks, as in all rows below | 13.3, 15.7 |
+| before, with 16 loops and no `ReadBalancer` | 17.6 |
+| the caller receives | 18.4 |
+| and only one frame per socket event (kept) | 20.4 |
+| and 2 MiB of read-ahead | 21.8 |
+| and requests of 256 KiB | 19.6 |
+
+The product, alternately. The third pair and the other stream counts had 3 s of warm-up and ran for 2 s:
+
+| GB/s | before | after |
+|---|---|---|
+| 16 streams | 16.4, 17.3, 13.3 | 19.1, 21.1, 16.8 |
+| 16 streams, without the limit of one frame per event | | 17.5 |
+| 2, 4 and 64 streams | 5.7, 8.9, 14.3 | 5.7, 11.1, 19.1 |
+| 1 stream, whose path is unchanged, so this is the noise | 2.7 | 3.6 |
+
+Twice HDFS is still missed. The costs are up to 16 more threads per client, each with its own connections, and that a
+stream opened beside another, even an idle one, receives on one thread instead of several.
 
 ## Readers beside feeds
 

@@ -184,7 +184,11 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<AsyncReader> openFile(String path) {
-        return callWithPath(path, validPath -> pickReaderGroup().openReader(validPath));
+        return openFile(path, pickReaderGroup());
+    }
+
+    CompletableFuture<AsyncReader> openFile(String path, ReaderGroup group) {
+        return callWithPath(path, new ReaderGroup(group, config.token())::openReader);
     }
 
     public CompletableFuture<FileStatus> getStatus(String path) {
@@ -423,7 +427,7 @@ public final class AsyncClient {
                 .openWriter(config.token(), path, edit);
     }
 
-    private ReaderGroup pickReaderGroup() {
+    ReaderGroup pickReaderGroup() {
         return new ReaderGroup(
                 readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size())), config.token());
     }

@@ -57,7 +57,7 @@ final class BlockingCalls {
         checkState(!isIoThread(), "a blocking call on an I/O thread of the client would deadlock");
     }
 
-    private static boolean isIoThread() {
+    static boolean isIoThread() {
         return Thread.currentThread().getName().startsWith(IO_THREAD_NAME);
     }
 

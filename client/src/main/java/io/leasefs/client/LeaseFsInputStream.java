@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaseFsInputStream extends InputStream {
     private final AsyncReader reader;
+    private final StreamLoopPool.Assignment loopAssignment;
     private final ReentrantLock cursorLock = new ReentrantLock();
     private final ReadCursor cursor;
     private volatile long position;
     private volatile boolean isFollowing;
     private volatile @Nullable CompletableFuture<?> pendingBlock;
 
-    LeaseFsInputStream(AsyncReader reader) {
+    LeaseFsInputStream(AsyncReader reader, StreamLoopPool.Assignment loopAssignment) {
         this.reader = reader;
+        this.loopAssignment = loopAssignment;
         this.cursor = reader.createCursor(0, true);
     }
 
@@ -50,7 +52,7 @@ public final class LeaseFsInputStream extends InputStream {
                     && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
                 return -1;
             }
-            CompletableFuture<?> block = cursor.requestBytes(target.remaining());
+            CompletableFuture<?> block = loopAssignment.runRead(() -> cursor.requestBytes(target.remaining()));
             if (!block.isDone() || block.isCompletedExceptionally()) {
                 waitForBlock(block.copy());
             }
@@ -177,7 +179,13 @@ public final class LeaseFsInputStream extends InputStream {
         if (block != null) {
             block.completeExceptionally(AsyncReader.createClosedError());
         }
-        releaseBuffers();
+        cursorLock.lock();
+        try {
+            cursor.close();
+            loopAssignment.releaseLoop();
+        } finally {
+            cursorLock.unlock();
+        }
     }
 
     /** Frees the read-ahead buffers, after any sequential read in progress. The stream stays usable. */

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Moves reads from a loop with a backlog to an idler one, so that several threads receive and verify the read-ahead of
@@ -22,9 +23,20 @@ public final class ReadBalancer {
     private static final long MIN_IMBALANCE_BYTES = 1 << 20;
 
     private final ImmutableMap<ClientLoop, AtomicLong> pendingBytesByLoop;
+    private final BooleanSupplier isPinned;
 
     public ReadBalancer(List<ClientLoop> loops) {
         pendingBytesByLoop = Maps.toMap(loops, loop -> new AtomicLong());
+        isPinned = () -> false;
+    }
+
+    /** Creates the balancer of {@code privateLoop}, to which {@code parent} moves no reads. */
+    ReadBalancer(ReadBalancer parent, ClientLoop privateLoop, BooleanSupplier isPinned) {
+        this.pendingBytesByLoop = ImmutableMap.<ClientLoop, AtomicLong>builder()
+                .put(privateLoop, new AtomicLong())
+                .putAll(parent.pendingBytesByLoop)
+                .buildOrThrow();
+        this.isPinned = isPinned;
     }
 
     /** Must be called on {@code callerLoop}, where {@code listener} then runs unless the client closes first. */
@@ -36,7 +48,7 @@ public final class ReadBalancer {
 
     private ClientLoop selectLoop(ClientLoop callerLoop) {
         long callerBytes = getPendingBytes(callerLoop).get();
-        if (callerBytes < MIN_IMBALANCE_BYTES) {
+        if (callerBytes < MIN_IMBALANCE_BYTES || isPinned.getAsBoolean()) {
             return callerLoop;
         }
         ClientLoop leastLoadedLoop = Collections.min(

@@ -11,6 +11,7 @@ import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
 public final class ReaderGroup {
@@ -54,6 +55,18 @@ public final class ReaderGroup {
         this.operationTimeout = parent.operationTimeout;
         this.readAheadBytes = parent.readAheadBytes;
         this.hedgeTimeout = parent.hedgeTimeout;
+    }
+
+    /** Returns a group on {@code privateLoop}, whose reads stay on that loop while {@code isPinned} is true. */
+    public ReaderGroup withPrivateLoop(ClientLoop privateLoop, BooleanSupplier isPinned) {
+        return new ReaderGroup(
+                privateLoop,
+                metadata,
+                readAheadBudget,
+                suspects,
+                new ReadBalancer(balancer, privateLoop, isPinned),
+                operationTimeout,
+                readAheadBytes);
     }
 
     /** Returns a reader that knows the file's visible length. Any thread may call it. */

@@ -45,7 +45,7 @@ public final class EventLoopPool implements AutoCloseable {
         loops.forEach(NettyEventLoop::awaitTermination);
     }
 
-    private static void logException(Thread thread, Throwable error) {
+    static void logException(Thread thread, Throwable error) {
         LoggerFactory.getLogger(EventLoopPool.class).error("Uncaught exception on {}", thread.getName(), error);
     }
 }

@@ -28,6 +28,12 @@ final class NettyEventLoop implements EventLoop {
         this.exceptionHandler = exceptionHandler;
     }
 
+    /** Wraps {@code ioLoop}, on which {@link #setWakeUpInterval} has no effect. */
+    NettyEventLoop(IoEventLoop ioLoop, UncaughtExceptionHandler exceptionHandler) {
+        this.ioLoop = ioLoop;
+        this.exceptionHandler = exceptionHandler;
+    }
+
     static NettyEventLoop castLoop(EventLoop loop) {
         if (loop instanceof NettyEventLoop nettyLoop) {
             return nettyLoop;

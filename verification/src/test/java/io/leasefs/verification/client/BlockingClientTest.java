@@ -29,11 +29,14 @@ import java.util.HashSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what the simulator cannot: threads, interrupts and the stream classes, on real processes. */
 @Timeout(120)
@@ -104,6 +107,60 @@ class BlockingClientTest {
             assertThatThrownBy(() -> input.seek(expectedBytes.length + 1)).isInstanceOf(EOFException.class);
             assertThatThrownBy(() -> input.readFully(expectedBytes.length - 1, range, 0, 2))
                     .isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void concurrentStreamsReadCorrectBytesWhileServerIsPaused() throws Exception {
+        byte[] expectedBytes = writeFile("/concurrent", 13_000_001);
+        int prefixBytes = 1_000_000;
+        LocalNode server = cluster.getChunkServers().getFirst();
+        var inputs = new ArrayList<LeaseFsInputStream>();
+        for (int index = 0; index < 6; index++) {
+            inputs.add(client.openFile("/concurrent"));
+            assertThat(inputs.getLast().readNBytes(prefixBytes)).isEqualTo(generateBytes(0, prefixBytes));
+        }
+
+        server.pause();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            byte[] expectedSuffix = Arrays.copyOfRange(expectedBytes, prefixBytes, expectedBytes.length);
+            for (Future<byte[]> suffix : inputs.stream()
+                    .map(input -> executor.submit(input::readAllBytes))
+                    .toList()) {
+                assertThat(Arrays.mismatch(suffix.get(), expectedSuffix)).isEqualTo(-1);
+            }
+        } finally {
+            server.resume();
+            inputs.forEach(LeaseFsInputStream::close);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"call was interrupted", "stream is closed", "client is closed"})
+    void blockedReadOnPrivateLoopEndsWithCause(String expectedMessage) throws Exception {
+        String path = "/blocked " + expectedMessage;
+        writeFile(path, 1000);
+        try (LeaseFsInputStream _ = client.openFile(path);
+                LeaseFsInputStream input = client.openFile(path)) {
+            for (LocalNode server : cluster.getChunkServers()) {
+                server.pause();
+            }
+            var read = new FutureTask<Integer>(input::read);
+            Thread thread = Thread.ofPlatform().start(read);
+            assertThat(thread.join(Duration.ofMillis(5))).isFalse();
+
+            switch (expectedMessage) {
+                case "call was interrupted" -> thread.interrupt();
+                case "stream is closed" -> input.close();
+                default -> client.close();
+            }
+
+            assertThatThrownBy(read::get).hasMessageContaining(expectedMessage);
+            assertThat(input.getPosition()).isZero();
+        } finally {
+            for (LocalNode server : cluster.getChunkServers()) {
+                server.resume();
+            }
         }
     }
 
@@ -232,5 +289,13 @@ class BlockingClientTest {
                             LeaseFsException.class,
                             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.HANDSHAKE_REJECTED));
         }
+    }
+
+    private byte[] writeFile(String path, int lengthBytes) throws IOException {
+        byte[] bytes = generateBytes(0, lengthBytes);
+        try (LeaseFsOutputStream output = client.createFile(path)) {
+            output.write(bytes);
+        }
+        return bytes;
     }
 }
