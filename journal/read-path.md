@@ -163,7 +163,22 @@ The product, alternately. The third pair and the other stream counts had 3 s of 
 | 2, 4 and 64 streams | 5.7, 8.9, 14.3 | 5.7, 11.1, 19.1 |
 | 1 stream, whose path is unchanged, so this is the noise | 2.7 | 3.6 |
 
-Twice HDFS is still missed. The costs are up to 16 more threads per client, each with its own connections, and that a
+A second series with 16 streams, in rotation:
+
+| | GB/s | p99 of a call, ms |
+|---|---|---|
+| before | 12.5, 13.3, 13.0 | 4.5-4.8 |
+| after | 16.7, 15.8, 16.5 | 3.1-3.3 |
+| after, with 32 MiB allocator chunks | 17.0, 17.5, 17.5 | 2.8-2.9 |
+| after, with 2 MiB of read-ahead | 18.4, 18.1, 17.8 | 2.3-2.4 |
+
+Each of the last two reached 25.8 once in the first series, which did not repeat. Neither is kept: the first would hold
+32 MiB per reading thread, and the second would limit a stream to 2 MiB per round trip or disk access. Random 4 KiB reads
+with 16 threads went from 38,000 and 30,900 per second to 39,100 and 38,300.
+
+HDFS was not run in these series. Against its earlier 14 to 15 GB/s, twice HDFS is still missed.
+
+The costs are up to 16 more threads per client, each with its own connections, and that a
 stream opened beside another, even an idle one, receives on one thread instead of several.
 
 ## Readers beside feeds
