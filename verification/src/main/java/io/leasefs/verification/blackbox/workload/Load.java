@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** The running clients and their workers, in a new directory of the cluster. */
 public final class Load implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
+    private static final int HADOOP_READER_COUNT = 3;
     private static final int MAX_STEP_DELAY_MILLIS = 30;
     private static final int MAX_EXTRA_DELAY_MILLIS = 150;
     private static final int MAX_RARE_STEP_DELAY_MILLIS = 2000;
@@ -84,7 +85,9 @@ public final class Load implements AutoCloseable {
             startWorker(new WriterWorker(hadoop, recorder, targets, createRandom())::runLease, MAX_STEP_DELAY_MILLIS);
             startWorker(
                     new WriterWorker(hadoop, recorder, targets, createRandom())::runCopy, MAX_RARE_STEP_DELAY_MILLIS);
-            startReader(recorder, HadoopClient.READ_TYPES, hadoop::sendRequest);
+            for (int index = 0; index < HADOOP_READER_COUNT; index++) {
+                startReader(recorder, HadoopClient.READ_TYPES, hadoop::sendRequest);
+            }
             deleters.add(hadoop::sendRequest);
         });
         extraLoad.gateway().ifPresent(gateway -> {
