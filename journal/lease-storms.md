@@ -62,7 +62,7 @@ These four were measured only together. Each cell is the worst flush wait of one
 | before | 18 s, 2,975 leases lost | 30 s (earlier run) |
 | before, with the generator options below | 23 s, 793 leases lost | |
 | `6b372c6` and soon after | 2.1 s (every 20th writer) | 11.7 s (every 20th writer), 1.6 s |
-| `ee67439` and the generator options | 442, 952 ms | 608, 264 ms |
+| `ee67439` and the generator options | 442, 952, 567 ms | 608, 264 ms |
 
 - **`ee67439`.** Clients still made about 2.5 attempts each for a paused leader. A call kept its age when it moved to the
   new leader, so the search went on until that leader had answered. For 9,000 writers the attempts fell from about

@@ -157,7 +157,8 @@ during repair fell from 11 s to 569 ms; the shares of the repair window and of t
 - One machine, whose tunnels had been reported as faulty before the run, did not reach the old leader again until the
   next change of the network. That server had been elected again meanwhile, and declared the machine's 31 servers dead
   after 15 s. They returned, after 146 copies.
-- The throughput phase followed on the same machines. The machine time ended between its reads and its writes.
+- The throughput phase followed on the same machines. The machine time ended between its reads and its writes, so
+  writes were measured later on machines of one core.
 
 ## 1,000 machines: mostly lost
 
