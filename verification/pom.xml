@@ -67,8 +67,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One test JVM for every eight cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Three test JVMs for every 16 cores, and at least one. -->
+          <forkCount>0.19C</forkCount>
         </configuration>
       </plugin>
       <plugin>
