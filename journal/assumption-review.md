@@ -43,6 +43,7 @@ priority of 0 would avoid that, but `init` and `TimeoutNow` ignore it, so it can
 | A read appends to the allocator's buffer, and releases one reference | `ReceiveBuffer` | `AbstractEpollStreamChannel` | Holds |
 | A region of a truncated file fails its write; queued TLS bytes count against writability, and regions do not | `MappedRange`, `DataPlane` | `writeDefaultFileRegion`, `AbstractCoalescingBufferQueue`, `DefaultMessageSizeEstimator` | Holds |
 | A socket's handlers follow it to another loop | `DataHandshakeHandler` | `AbstractChannel.register` | Holds: the cached executors are cleared |
+| Netty identifies a loop's thread only by `inEventLoop(Thread)` | `LendableLoop` | `EventExecutor.isExecutorThread` | Holds for the I/O handlers. Netty does not promise it, so an upgrade must check it again |
 | Rename, delete, create, append and positioned and vectored reads meet the specification | `hadoop` | Four more suites, 258 tests | Holds. Three tests need permissions, and one needs Jetty 9. Three of the suites now always run |
 | `fdatasync` covers the file size; a name needs its directory's sync | both stores, `DurableFiles` | fsync(2) | Holds |
 | A sync error is reported once | `DiskFile.appendDurably`, `LogSegment` | `vfs.rst` | Holds: the file is cut and not appended to again |
@@ -58,3 +59,4 @@ None can return a wrong answer. They come from reading, and were not reproduced.
 | Only the kernel reads a mapping | `MappedFiles` | `DataConnection.writePayload` | TLS reads it too. An eviction after `mincore` and then a read error, within one loop iteration, crash that server |
 | A cancelled image download has ended | `ImageStore` | `LocalSnapshotCopier.cancel`, `join` | Its thread goes on, and may delete its successor's temporary directory. That costs a retry, a restart or a refill |
 | JRaft's timers are monotonic | `MemberOptions` | `Replicator.startHeartbeatTimer`, `block` | A backward step of the wall clock between two adjacent readings delays one follower's heartbeat or retry by that step |
+| Nobody else reads a deleted image | `ObsoleteFile` | Its own code | A `cp` or `tar` that still has it open gets a truncated copy, which fails its verification |
