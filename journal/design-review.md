@@ -58,3 +58,9 @@ were only searched.
 | The simulator's namespace model repeats the namespace's rules | It is the specification, and must not share code with what it checks |
 | The leader limits repair to 50 MB/s per server, so a `copy.rate` above that does not speed it up | A lower value still protects one slow server. The setting's page now says so. No setting was unused |
 | Another process that still reads a replaced image sees it shrink | That cannot be detected. Its copy fails the image's verification, and `admin backup` is the supported copy |
+
+## The manual
+
+A script checked every link and anchor, and looked up the option, setting, class and test names in the source. It found one
+dead anchor. Reading found the values that later changes had outdated: the share of an image that sets the next threshold,
+and the memory per chunk in the sizing rule. The second half of `benchmarks.md` and the format pages were only checked by the script.
