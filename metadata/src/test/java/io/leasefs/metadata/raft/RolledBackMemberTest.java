@@ -9,6 +9,7 @@ import io.leasefs.protocol.wire.Alert;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,11 +64,20 @@ class RolledBackMemberTest {
             long oldLogSizeBytes = rolledBackMember.getLogSizeBytes();
             leader.dropsRequest = (peer, request) -> hasEntries(request) && !peer.equals(rolledBackMember);
             String entry = group.createEntry();
+            var isAcknowledged = new AtomicBoolean();
+            leader.onResponse = (peer, request) -> {
+                if (peer.equals(rolledBackMember)
+                        && request instanceof AppendEntriesRequest append
+                        && append.getData().toStringUtf8().contains(entry)) {
+                    isAcknowledged.set(true);
+                }
+            };
             var failure = leader.submitEntry(leader.stateMachine.leaderTerm, entry);
             waitUntil(
                     "one follower stores the entry",
                     () -> rolledBackMember.getLogSizeBytes() > oldLogSizeBytes || failure.get() != null);
-            // A round trip through the leader gives the acknowledgement time to arrive.
+            waitUntil("the leader has its acknowledgement", () -> isAcknowledged.get() || failure.get() != null);
+            // A round trip through the leader gives the acknowledgement time to be counted.
             rolledBackMember.readEntries().join();
 
             rolledBackMember.stop();

@@ -7,8 +7,11 @@ import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.apache.commons.io.FileUtils;
 
@@ -47,6 +51,9 @@ final class TestMember implements StorageDevice {
     volatile boolean isIsolated;
     /** Selects, by receiver and body, the requests of this member that fail without any effect. */
     volatile BiPredicate<TestMember, Message> dropsRequest = (_, _) -> false;
+
+    /** Runs after this member has handled a peer's response, with the peer and the body of the request. */
+    volatile BiConsumer<TestMember, Message> onResponse = (_, _) -> {};
 
     volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
@@ -245,11 +252,28 @@ final class TestMember implements StorageDevice {
             ClientCall<Q, R> call = channel.newCall(
                     method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
             return new SimpleForwardingClientCall<>(call) {
+                private volatile Message request;
+
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {
+                    super.start(
+                            new SimpleForwardingClientCallListener<>(listener) {
+                                @Override
+                                public void onClose(Status status, Metadata trailers) {
+                                    super.onClose(status, trailers);
+                                    if (status.isOk()) {
+                                        onResponse.accept(peer, request);
+                                    }
+                                }
+                            },
+                            headers);
+                }
+
                 @Override
                 public void sendMessage(Q message) {
                     try {
-                        boolean isDropped =
-                                dropsRequest.test(peer, MemberMessages.decodeMessage((MemberMessage) message));
+                        request = MemberMessages.decodeMessage((MemberMessage) message);
+                        boolean isDropped = dropsRequest.test(peer, request);
                         super.sendMessage(isDropped ? method.parseRequest(InputStream.nullInputStream()) : message);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
