@@ -79,7 +79,7 @@ A member that downloads an image now discards its state first. Otherwise the hea
   writers' process ran out of 9 GB of heap while it retried a stopped server.
 - Raft shared its I/O threads with up to 100 MB of slices, and one cold start on a saturated machine had two extra
   elections. At most 256 slices are in transit now, and outgoing Raft channels have their own thread. Incoming Raft
-  messages still share the server's threads. The one run since had no extra election, but neither had an earlier one.
+  messages [got theirs later](raft-failover.md#a-thread-for-the-sockets-of-peers).
 - Pulling no slice before the log has reached a server's position also left its hello unanswered, which blocked a
   restore from a backup.
 
@@ -87,7 +87,4 @@ A member that downloads an image now discards its state first. Otherwise the hea
 
 With the view changed to be complete one server early, `bench failover` counted 1,247 and failed.
 
-## Not done
-
-Reports wait for the log's replay, which waits for the election. The measured logs held at most 38,000 entries, and a
-busy cluster's can hold 4 million edits.
+These runs had logs of at most 38,000 entries. [log-replay.md](log-replay.md) continues with full logs.

@@ -83,7 +83,44 @@ The last row compares runs ten minutes apart, each beside its own HDFS run.
 The guess that cache misses were the whole cost was wrong: with the first kind of leaf, the search still took 43% of the
 loop. Stat remains just under its target. It is served by one thread, with 2.6 server cores against HDFS's 4.8.
 
+Two later pairs gave 2.7 and 2.2 times HDFS. The loop ran all reads of one barrier in slices of 2 ms before it saw new
+ones, and a profile suggested that it then idled during the next barrier. Alternating runs of 3 s:
+
+| | Stats/s |
+|---|---|
+| slices of 2 ms | 166,000, 180,000 |
+| slices of 0.25 ms; chosen | 285,000, 354,000 |
+| the same, with each request's size computed on the I/O thread; dropped | 364,000, 269,000 |
+
+The one pair with HDFS after that did not confirm the gain: 167,000/s against 64,800, or 2.6 times. That run lasted 6 s, so
+it had more files, and its other three rates were 20 to 40% below those of the first pair before. It needs repeating on an idle machine.
+
+## The second run of 20 minutes
+
+The emulator's leak did not recur: its heap stayed at 2,333 MB after a follower had been down for 400 s. The likely cause was
+the unreleased channel of each refused connection, which `96f038d` had fixed.
+
+Writing an image turned out to be harmless, and its end was not. The file system is mounted with `discard`, and all
+members deleted 1.6 GB at once. An old image is now truncated by 8 MiB every 50 ms, and the log loses one segment per
+100 ms. Per-second p99 around the end of one image: 71 to 283 ms before, and 42 to 68 ms after, on other hosts. A program
+that still has the deleted image open sees it shrink.
+
+| Collector setting, at 20,000 edits/s | Young pauses, ms |
+|---|---|
+| default heap (leader) | 17 to 25; in another run, a third to a half of the CPU time was page faults |
+| pretouched, with huge pages (follower) | 10 to 15 |
+| and cards of 128 bytes (leader) | 10 to 18; no clear gain |
+| and promotion at the first collection (follower, on a slower host) | 25 to 42 |
+
+The run had p99 35 ms and one gap of 215 ms. The median per-second p99 was 29, 26 and 23 ms before, during and after the
+follower's outage, so the target is missed between images too. An edit passes about 20 threads and tunnels on hosts that
+steal time, and the median is 11 ms. The gap was no collector pause. It coincided with the follower's return and the end
+of the leader's image, and its cause is unknown.
+
 ## Left open
 
-- A restart replays up to one image threshold of log, which is 256 MB or about 3.7 M edits at full size.
-- All members write their images at the same time. With a disk each, that did not raise the median or p99.
+- An image that a follower is still downloading when it is replaced is later deleted at once.
+- The image download shares the peers' I/O thread with appends. During it the per-second p99 reached 145 ms.
+- With 4 clients, `bench namespace` created and closed only 13,100 files per second on the VMs. That matches the client's
+  limit of 32 close edits in flight per loop, at 10 ms each; it was not confirmed.
+- [log-replay.md](log-replay.md) covers the replay at a restart.

@@ -54,3 +54,22 @@ JRaft grants the pre-votes of two members that time out together. `PreVoteArbite
 | with it | 600 to 900 | 368 to 840 | 0 |
 
 The arbiter withheld pre-votes in the second run (8 log lines), but one run each is too few to measure its gain.
+
+## A thread for the sockets of peers
+
+One cold start on a saturated machine had two extra elections. Incoming Raft messages shared four I/O threads with 11,500
+handshakes and the reports. That is the suspected cause; the elections were not reproduced.
+
+| Option | Result |
+|---|---|
+| A second port for Raft | Not built: every address, firewall rule and membership record would need it. |
+| Telling peers by their IP address | Not built: it fails on loopback and behind NAT. |
+| Moving a socket after it has authenticated | Not built: gRPC's handlers are bound to their event loop by then. |
+| A marker byte before the TLS handshake | Chosen. The accepting thread reads it, and registers the socket with the peers' thread. |
+
+Accepting stays on a thread that also performs handshakes. By reasoning, a thread of its own would admit all sockets at
+once, and they would evict each other at the limit of 2,048 unauthenticated ones. So a peer's first connection can still
+wait in the listen backlog.
+
+Fourteen cold starts of three full-size servers with 9,000 writers then took one term each. In four of them some or all
+of the emulated chunk servers were absent.

@@ -1,0 +1,71 @@
+# A cold start with a full log
+
+## Problem
+
+[cold-start.md](cold-start.md) ended at 42 s for one server with 9,000 writers and an empty log, against a target of
+30 s. With 245 MB of log, or 3.5 M edits, the start took 55 s on a faster machine: 12 s for the image, 29 s for the replay,
+and then 14 s for the reports.
+
+The figures below are single runs on 8 cores with TLS. They come from L, at a load average of 35 to 60, or from VMs on
+shared hosts. Both are noisy: the same load of an image varied between 12 and 23 s with the cost of first touching memory.
+Gains below about 15% could not be resolved.
+
+## What was kept
+
+| Change | Its own gain |
+|---|---|
+| Followers apply full reports before the log has reached their position | From the end of the replay to the view: 13.8 s to 0.3 s. The replay slows down beside them, so the start fell only from 55 to 50 s. |
+| The image threshold is a twelfth of the image, not an eighth rounded up | The longest replay falls from 256 to 128 MiB, by about 10 CPU seconds on the loop. Twice as many images are written: 17 MB/s at 20,000 edits/s. |
+| No image for 20 s per GB after a load | An image that was due took 4 CPU seconds and 5.8 GB of allocation from the start. |
+| Slices are copied into reused buffers | The heap grew by 0.7 GB during the reports, against 6.5 GB with two fresh copies of each slice. |
+| Two bytes per replica: the version is sent only when it changes | A full report is 1.9 GB instead of 2.8. Not timed alone. |
+| A run of 1,024 files is prefetched sequentially if 64 slices cover it, by one worker at a time | One thread: 30 to 34 ns per replica against 53 to 66. In the server: 53 CPU seconds against 69. |
+| Extents take 32 bits in memory | 17.2 bytes per chunk against 21.2. |
+| Extent lengths are bytes in the image, not varints | Parsing: 5.5 CPU seconds against 7.6, but decoding as a whole was no faster. |
+| Workers link the directory entries | The serial part of adding blocks: 0.6 s against 2.4 to 5.2. |
+| Report connections wait unread for the image | 2,500 fewer TLS handshakes. Not timed alone. |
+
+A report that precedes the log is safe for the same reason as one that follows it: nothing is judged on arrival. Its
+risk is memory, because each replica of a chunk that is not sealed yet becomes an object. So a slice with more than 256 of
+them is aborted and repeated later. Slices are sorted by file id, so that is normally only a server's last.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A B+ tree in place of a `TreeMap` of leaves | Replay: 21.6 CPU seconds against 24.0. Kept, but half was expected. |
+| Scanning eight-byte abbreviations in its nodes | Replay: 16.1 against 16.5. Kept for stat: 217,000 and 176,000/s against 193,000 and 169,000. |
+| Merging without reference stores, with a faster varint decoder | 68 CPU seconds against 72. |
+| Batches of 256 to 1,024 slices without the sequential prefetch | 48 to 52 ns per replica against 65 to 75 on one thread, and no clear gain on four. |
+| Each decoding task adds its own block after the previous one | Loaded after 16 to 21 s. Suspected cause: 6,000 serial thread wake-ups. Removed. |
+| The same in groups of 32 blocks | 17 to 22 s. Removed. |
+| Transparent huge pages | 43 s against 51, 39 against 36, and 55 against 50 with a pause of 659 ms. Left off. |
+| Uncommon traps | 38 s against 43 to 51 on a VM with warmer memory, and 43 against 55 on L. Left off, because a new leader would deoptimize. |
+| Cards of 128 bytes | 40 s against 39. |
+| One emulator for three servers | Its tunnel carried 310 MB/s, so the reports alone took 27 s. It now runs on several machines. |
+
+## Result
+
+Three servers on their own VMs, with writers: 30.5, 40.7 and 31.6 s with an empty log, and 41.3, 41.6 and 42.0 s with 95% of
+an image threshold. `bench failover`, with everything on 16 cores, fell from 49 to 54 s to 35.6 s. The target is missed.
+
+The slowest member had loaded its image after 16 to 20 s, and the vote gate waits for it. A full log then took 19 to 21 s,
+for 16 CPU seconds of the loop. A server used 210 to 240 CPU seconds, and its tunnel most of a core, so 8 cores cannot
+reach 30 s:
+
+| Part | CPU seconds |
+|---|---|
+| workers: merging and decoding | 60 to 83 |
+| gRPC and TLS | 48 to 63 |
+| collector, with page faults | 35 to 53 |
+| compilers | 26 to 33 |
+| the loop | 14 to 19 |
+
+## Not tried
+
+- Replaying before the election, from a commit index stored in the log. It would save the 2 to 6 s that the leader waits
+  for the slowest member.
+- Incremental images, which would remove most of the replay. An edit costs 5.5 µs here, spread over many cache misses.
+- Delaying the clients' handshakes, which cost about 30 CPU seconds before clients backed off. Writers need the leader more
+  urgently than repair needs the view.
+- An ahead-of-time cache. The JVM's start takes 2.5 s.
