@@ -50,6 +50,12 @@ priority of 0 would avoid that, but `init` and `TimeoutNow` ignore it, so it can
 | Cached reads see direct writes | `UncachedFile`, `MappedFiles` | `generic_file_direct_write` | Holds **only while writes extend the file**. Invalidation after read-ahead is best-effort, so segments must not be presized or reused |
 | `mincore` reports a truncated range as absent | `MappedFiles` | `mm/mincore.c` | Holds for a file that the process owns or may write |
 
+## Later fixes
+
+| Assumption | Source checked | Verdict | Fix |
+|---|---|---|---|
+| A server outside the logged membership needs no channel | `RaftMember.refreshMembership` | Every election logs a membership. Closing all other channels then failed the probe or the image installation of a server that was being added | `5986514` closes only the channels of removed members |
+
 ## Mismatches that were left
 
 None can return a wrong answer. They come from reading, and were not reproduced.
