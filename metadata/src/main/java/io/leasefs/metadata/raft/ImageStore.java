@@ -9,7 +9,6 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
@@ -149,7 +148,7 @@ final class ImageStore extends LocalSnapshotStorage {
     @Override
     public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
         isDownloadStored = false;
-        var copier = new LocalSnapshotCopier() {
+        var copier = new JoinableCopier(options.getGroupId()) {
             // JRaft ignores a failure to store a download, and would load the old snapshot under the new index.
             @Override
             public @Nullable SnapshotReader getReader() {

@@ -1,0 +1,57 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A snapshot download whose {@link #join} waits for its thread even after a cancellation. JRaft's returns at once,
+ * although the thread may still write, rename or delete the temporary directory that the next snapshot uses.
+ */
+class JoinableCopier extends LocalSnapshotCopier {
+    private final String groupId;
+    private final Semaphore copyPermit = new Semaphore(1);
+
+    JoinableCopier(String groupId) {
+        this.groupId = groupId;
+    }
+
+    @Override
+    public void start() {
+        try {
+            Field future = LocalSnapshotCopier.class.getDeclaredField("future");
+            future.setAccessible(true);
+            future.set(this, ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    @Override
+    public void join() throws InterruptedException {
+        super.join();
+        copyPermit.acquire();
+        copyPermit.release();
+    }
+
+    private void copySnapshot() {
+        copyPermit.acquireUninterruptibly();
+        try {
+            // A cancellation sets the error first, so a task that gets the permit after join does nothing.
+            if (isOk()) {
+                Method method = LocalSnapshotCopier.class.getDeclaredMethod("startCopy");
+                method.setAccessible(true);
+                method.invoke(this);
+            }
+        } catch (InvocationTargetException e) {
+            throw new IllegalStateException("cannot download a snapshot", e);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        } finally {
+            copyPermit.release();
+        }
+    }
+}
