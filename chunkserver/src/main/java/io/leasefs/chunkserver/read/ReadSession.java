@@ -119,7 +119,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             return;
         }
         chargedCount++;
-        ByteBuf cachedPackets = service.findCachedPackets(request);
+        ByteBuf cachedPackets = findCachedPackets(request);
         if (cachedPackets != null) {
             service.sentBytes.add(cachedPackets.readableBytes());
             sendCachedPackets(response.setIsUnverified(true).build(), cachedPackets, chargedBytes);
@@ -143,6 +143,22 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         } catch (LeaseFsException e) {
             releaseCharge(chargedBytes);
             sendFailure(response, e);
+        }
+    }
+
+    /** Only the kernel may read a mapping, so a connection that encrypts gets a copy of the cached packets. */
+    private @Nullable ByteBuf findCachedPackets(ReadRequest request) {
+        ByteBuf packets = service.findCachedPackets(request);
+        if (packets == null || !connection.copiesPayloads()) {
+            return packets;
+        }
+        try {
+            return connection.copyPayload(packets);
+        } catch (IOException _) {
+            // The disk task that reads the same range reports the error.
+            return null;
+        } finally {
+            packets.release();
         }
     }
 

@@ -2,6 +2,7 @@ package io.leasefs.protocol.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 
 /**
  * One end of an ordered message connection, confined to its {@link EventLoop}. The peer receives a gapless
@@ -40,6 +41,11 @@ public interface Connection<M> {
     /** Returns whether a sent payload is copied, as encryption does, so that even a mapped file occupies memory. */
     default boolean copiesPayloads() {
         return false;
+    }
+
+    /** Returns a copy of {@code payload}. Mapped files in it are read by system calls, which report a disk error. */
+    default ByteBuf copyPayload(ByteBuf payload) throws IOException {
+        return payload.copy();
     }
 
     /**

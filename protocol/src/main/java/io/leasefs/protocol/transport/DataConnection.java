@@ -101,6 +101,11 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     }
 
     @Override
+    public ByteBuf copyPayload(ByteBuf payload) throws IOException {
+        return MappedRange.copyPayload(payload);
+    }
+
+    @Override
     public boolean isWritable() {
         return channel.isWritable();
     }
