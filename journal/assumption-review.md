@@ -57,6 +57,7 @@ priority of 0 would avoid that, but `init` and `TimeoutNow` ignore it, so it can
 | A server outside the logged membership needs no channel | `RaftMember.refreshMembership` | Every election logs a membership. Closing all other channels then failed the probe or the image installation of a server that was being added | `5986514` closes only the channels of removed members |
 | A cancelled image download has ended | `LocalSnapshotCopier.cancel`, `join` | Its thread goes on, and may delete its successor's temporary directory | `JoinableCopier.join` waits for the thread, and JRaft admits no successor before that |
 | Only the kernel reads a mapping | `DataConnection.writePayload` | TLS reads it too. An eviction after `mincore` and then a read error would crash the server. Not reproduced | Under TLS the loop copies cached ranges with `pread`, and an error falls back to the disk task. The copy's cost was not measured. Using the disk task always would queue cached reads behind the disk |
+| JRaft's timers are monotonic | `Replicator.startHeartbeatTimer`, `block` | A backward step of the wall clock between two readings delays one follower's heartbeat or retry by that step. Not reproduced | `BoundedTimerFactory` limits a delay to 1 s, the longest intended one. That exceeds the election timeout, so a step can still cost an election |
 
 ## Mismatches that were left
 
@@ -64,5 +65,4 @@ None can return a wrong answer. They come from reading, and were not reproduced.
 
 | Assumption | Where | Source checked | Verdict |
 |---|---|---|---|
-| JRaft's timers are monotonic | `MemberOptions` | `Replicator.startHeartbeatTimer`, `block` | A backward step of the wall clock between two adjacent readings delays one follower's heartbeat or retry by that step |
 | Nobody else reads a deleted image | `ObsoleteFile` | Its own code | A `cp` or `tar` that still has it open gets a truncated copy, which fails its verification |
