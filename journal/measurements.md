@@ -88,3 +88,102 @@ HDFS follow:500 passed wait=3.4/9.7/111.2 cpu=8.421+9.695 MiB=4810 chunks=0.000 
 65 60 84 77 58 77 54 59 52 46 76 46 104 65 63 75 112 63 59 47 52 74 82 64 63 65 56 58 48 43 57 64 102 62 54 60 64 58 46 60 56 59 71 53 70 83 51 62 39 58 49 52 59 59 66 67 49 49 38 74
 # 06:46:17 load 14.80 free 74G done
 ```
+
+## What HDFS holds
+
+Feeds of 32 KiB/s for 60 s on Q, one run each. HDFS builds a backlog while its JVMs are cold, so it needs a long warm-up.
+
+| Feeds | Warm-up | Congestion control | p99 ms | Worst wait per second |
+|---|---|---|---|---|
+| 1,750 | 30 s | BBR | 11 | at most 29 ms |
+| 2,000 | 30 s | BBR | 3,369 | at most 42 ms after the first 12 s |
+| 2,000 | 60 s | Reno | 165 | at most 30 ms after the first 3 s |
+| 2,000 | 70 s | Reno | 433 | not recorded |
+| 2,500 | 75 s | Reno | 33,538 | some feeds never caught up |
+
+## Open questions from the series at 24436e3
+
+- `small:4000` on Q had a p99 of 183 to 296 ms, against 42 at `a04ecd7` and 13, 230 and 38 at `d7619a0`. It writes 29 GB, more
+  than the device's cache, and two of the three runs saw the device slow down. The commits were not alternated, so a
+  regression is not excluded. `small:4500` at `a55c6a8` had 339 ms.
+- The servers' resident memory in `faults:500` is three times the baseline's. It includes mapped files; no cause was isolated.
+- The baseline's generator was patched to close its files after the measured time, as later ones do.
+
+## Machine Q, a04ecd7
+
+The figures before huge pages, coalesced wake-ups, overlapping chunks and the queue of closes.
+
+### Worst flush wait under faults
+
+Scenario `faults:500`, in ms. Files are prefilled, so feeds cross chunk boundaries. LeaseFS's dead server timeout is
+4 s, so it repairs during the outages. A lost host is a dropped network for LeaseFS, and SIGKILL of the NameNode and its
+failover controller for HDFS.
+
+| Fault | LeaseFS | HDFS | Target | |
+|---|---|---|---|---|
+| leader killed | 21, 30, 18 | 548 | 100 | met |
+| leader's host lost | 21, 13, 14 | 3,865 | 100 | met |
+| leader paused 20 s | 36, 24, 20 | 3,996 | 100 | met |
+| chunk server killed | 141, 76, 76 | 3,189 | 250 | met |
+| chunk server paused 20 s | 386, 175, 179 | 17,236 | 500 | met |
+| chunk server cut off 8 s | 227, 181, 188 | not run | 500 | met |
+| disk stalled 8 s | 243, 230, 234 | not run | 500 | met |
+
+The same targets apply at 3,150 feeds, which is 79% of the largest load held, and when a fault lands on a roll-over of all
+files. An inline roll-over may wait 1 s for a failover. Outages last 1 to 6 s, and there is no prefill. The two scenarios
+with 500 feeds ran at the same time, on separate cores and one disk. Misses are bold.
+
+| Fault | `dense-faults:3150` | `roll-over-ahead:500` | `roll-over-ahead:3150` | `roll-over-inline:500` | `roll-over-inline:3150` |
+|---|---|---|---|---|---|
+| none | | 76, 68, 76 | 74, 65 | 244, 208, 245 | 262, 207 |
+| leader killed | 32, 27, 29 | 41, 44, 34 | 48, 51 | 999, 801, 959 | **1,480, 1,361** |
+| leader's host lost | 22, 23, 25 | | | | |
+| leader paused | 22, 26, 19 | 26, 19, 32 | 26, 27 | 806, 922, 938 | **1,313, 1,142** |
+| chunk server killed | 148, 123, 136 | 90, 82, 78 | 175, 237 | 169, 206, 213 | **265**, 248 |
+| chunk server paused | 243, 249, 244 | 188, 189, 179 | 231, 227 | 268, 319, 280 | 473, 252 |
+| chunk server cut off | 279, 346, 277 | | | | |
+| disk stalled | 259, 478, **560** | | | | |
+
+### Feeds per machine, and CPU
+
+The disk is the limit. Its 500 MB/s carry 5,000 feeds of 32 KiB/s, or 159 of 1 MiB/s. One run of 60 s each; `small` has no
+prefill, so no chunk fills. The last column counts the seconds in which a device write took 10 ms or more.
+
+| System | Scenario | p99 ms | Server CPU ms per flush | Saturated disk |
+|---|---|---|---|---|
+| LeaseFS | `small:4000` | 42 | 0.50 | never |
+| LeaseFS `d308ee6` | `small:4500` | 202 | 0.46 | 1 s |
+| LeaseFS `2fb3b26` with ZGC | `small:9000` | 7,356 | 0.34 | 21 s, at 504 MB/s |
+| HDFS | `small:1500` | 2,597 | 2.52 | never |
+| LeaseFS | `large:135` | 61 | 13.8 | 1 s |
+| HDFS | `large:135` | 1,357 | 25.2 | 13 s, at 439 MB/s |
+
+- 9,000 feeds of 32 KiB/s at p99 <= 100 ms: **missed**. They need 885 MB/s. For the first 23 measured seconds, until
+  the disk slowed down, the worst wait was 68 ms.
+- 0.4 ms of server CPU per flush: **missed** at the load that was held. The cost falls as more flushes share a wake-up.
+- 1 MiB/s feeds at 85% of the disk's limit, which is 135: met.
+- HDFS's long waits at 1,500 feeds were all in the first 12 measured seconds. After them its worst wait was 30 ms.
+
+### Streams, small files and readers
+
+One run each: 60 s for writes and followers, and 20 s for the others. The write rows read back only each writer's last
+two files. Writers delete as they go, so the disk stays fast, and the target is 80% of 2.1 GB/s over three replicas. The last two rows
+are from `d7619a0` on L, where HDFS used BBR.
+
+| Scenario | LeaseFS | HDFS | Target | |
+|---|---|---|---|---|
+| `write-1` | 313 MB/s | 152 MB/s | 560 MB/s | **missed** |
+| `write-16` | 510 MB/s | 283 MB/s | 560 MB/s | **missed** |
+| `files`: 4 KiB files created, written and closed, 64 threads | 3,700/s | 674/s | | |
+| `files`: opened, read and closed | 15,300/s | 7,200/s | | |
+| `read`, 1 stream | 3.9 GB/s | 1.3 GB/s | twice HDFS | met |
+| `read`, 16 streams | 12.3 GB/s | 15.1 GB/s | twice HDFS | **missed** |
+| acknowledged to followed, p99 (`readers:500`; HDFS `follow:500`) | 3.4 ms | 93 ms | 20 ms | met |
+| flush p99 beside 1 GB/s of Zipf reads (`readers:500`) | 7.4 ms | not run | 100 ms | met |
+
+### Overload and extra chunks
+
+Without faults, `small:4000` issued no extra chunk. The overloaded `small:9000` issued 0.067 per feed in 65 s, or 3.7 per
+feed and hour. Its wait grew steadily to 9.1 s, and was normal 14 s after that peak. In `overload:500` (`d7619a0` on L) the
+disks are limited to 65% of the offered bytes for 20 s. The wait grew to 7.6 s and was normal 2 s after the limit ended,
+with no extra chunk.

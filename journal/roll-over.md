@@ -76,6 +76,9 @@ Worst waits of `roll-over-inline:3150` on Q, one run per row:
 - With the bound, feeds finish in arrival order. A queued close is sent after 1 s anyway, because the leader may hold other
   closes for 10 s. The bound costs throughput when commits are slow: on the busy L, with commits of 50 to 100 ms, the killed
   leader still cost 1,843 ms, against 2,046 without it.
+- A permanent bound also limited four clients to 13,100 closes per second on separate machines
+  ([edit-throughput.md](edit-throughput.md)). Since `ad71a32` it applies only for 500 ms after a close is submitted during a
+  stall of 50 ms. The table has the permanent bound.
 - Thread priorities need a JVM option that warns unless it runs as root.
 - A killed chunk server breaks a chunk of nearly every writer, and the client's loops spent 100 ms on that. A third of it
   was one check with streams and a multiset, which all rows with a bound have as plain loops. An idle writer now seals and
