@@ -77,8 +77,11 @@ Worst waits of `roll-over-inline:3150` on Q, one run per row:
   closes for 10 s. The bound costs throughput when commits are slow: on the busy L, with commits of 50 to 100 ms, the killed
   leader still cost 1,843 ms, against 2,046 without it.
 - A permanent bound also limited four clients to 13,100 closes per second on separate machines
-  ([edit-throughput.md](edit-throughput.md)). Since `ad71a32` it applies only for 500 ms after a close is submitted during a
-  stall of 50 ms. The table has the permanent bound.
+  ([edit-throughput.md](edit-throughput.md)). `ad71a32` applied it only for 500 ms after a close is submitted during a
+  stall of 50 ms. **That was reverted:** closes that all start before the stall is noticed went unbounded, which
+  `MassCloseTest` caught. In one pair on the busy L, the permanent bound gave 1,374, 1,690, 297 and 563 ms for a killed and a
+  paused leader and chunk server, and `ad71a32` gave 1,682, 1,282, 523 and 2,107. Not tried: a window that starts at 32 and grows
+  while closes finish quickly.
 - Thread priorities need a JVM option that warns unless it runs as root.
 - A killed chunk server breaks a chunk of nearly every writer, and the client's loops spent 100 ms on that. A third of it
   was one check with streams and a multiset, which all rows with a bound have as plain loops. An idle writer now seals and
