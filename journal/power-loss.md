@@ -103,6 +103,4 @@ clients and gateways kept their power.
 - A fourth cluster omitted the sync in `appendDurably`, and its feeds failed in both runs. That control was too coarse:
   its chunk servers refused to restart. It shows that unsynced writes were dropped, but does not exercise the checkers.
 
-**No later commit has had this test**, because no machines were available for the planned repeat. From `2f26620` to
-`1640975`, no sync call, chunk store or Raft log storage changed. Membership changes, repair and the trash did, and have
-only [local runs](black-box-runs.md) and the simulator, in which seeds 1 to 1,000 passed at `1640975`.
+[The promise audit](promise-audit.md) repeats these faults on later commits.
