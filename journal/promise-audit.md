@@ -22,7 +22,7 @@ harness's. Empty and old disks were confined to two chunk servers and a minority
 
 | Run | Commit | Clusters and time | Seeds | Operations | Result |
 |---|---|---|---|---|---|
-| 0 | `4550e82` | local, 25 s, no faults | 1 | 10,000 | **failed**: violation 1, and two mistakes of the new harness |
+| 0 | `4550e82` | local, 25 s, no faults | 1 | about 10,000 | **failed**: violation 1, and two mistakes of the new harness |
 | 1 | `6ca9076` | 3, stopped after 1 min | 101-103 | | no verdict: the JDK sets `O_DIRECT` with `fcntl`, which the library missed, and two JVMs with C2 took over 20 s to start on one core |
 | 2 | `6ca9076` | 3 × 13 min | 101-103 | 347,900 | **failed**: violation 1 in 72 trees. With those calls masked there was no other |
 | 3 | `3239288` | a cached log store with five servers, 11 min | 201 | 85,012 | passed |
@@ -37,7 +37,7 @@ five servers and 35,917 operations, and seed 302 at `ed418a5` with three and 17,
 
 In runs 4 and 5, each cluster lost power 16 times: 5 on all chunk servers, 3 on all metadata servers, 4 on all servers (once
 with the clients), and 4 on one machine. Each had 14 partitions, 7 of them in one direction. These overlapped the seeded
-faults, which run 5 counts per process: 292 kills, 118 pauses, 84 clock jumps of -20 hours to +300 days, and 83 empty or old disks.
+faults, which run 5 counts per process: 292 kills, 124 pauses, 84 clock jumps of -20 hours to +300 days, and 83 empty or old disks.
 
 ### Violation 1: Hadoop's mkdir was not atomic
 
