@@ -49,7 +49,8 @@ the call. `dd9212e` repeats the call, and two others that take two steps. It did
 A `GET` had opened a file when all chunk servers lost power. Another client replaced the file atomically, the stalled read
 failed with "file was deleted", and the gateway answered 404, although the path existed at every instant. No data was lost.
 A loop of overwrites and reads did not reproduce it, even with paused chunk servers. This did: kill all chunk servers, start
-a `GET`, and move another file over its path. It is **open**.
+a `GET`, and move another file over its path. The gateway now opens the path again, which `ReplacedDownloadTest` checks.
+**The audit has not been repeated since.**
 
 ## Promises and evidence
 

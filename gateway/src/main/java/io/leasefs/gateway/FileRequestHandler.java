@@ -7,6 +7,7 @@ import io.leasefs.http.HttpServer;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,8 +46,8 @@ final class FileRequestHandler implements HttpServer.RequestHandler {
     private void sendPath(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
         ReadOptions options = ReadOptions.parseRequest(exchange);
         exchange.setHeader("Cache-Control", "private, no-cache");
-        try (LeaseFsInputStream input = client.openFile(path)) {
-            downloads.sendFile(exchange, path, input, options);
+        try {
+            sendCurrentFile(exchange, client, path, options);
         } catch (LeaseFsException error) {
             switch (error.getCode()) {
                 case IS_DIRECTORY -> DirectoryListing.sendListing(exchange, client, path);
@@ -54,6 +55,25 @@ final class FileRequestHandler implements HttpServer.RequestHandler {
                     throw new HttpStatusException(
                             HttpStatus.NOT_FOUND_404, error.getFailure().getMessage());
                 default -> throw error;
+            }
+        }
+    }
+
+    /** Opens {@code path} again if its file is deleted before the response starts, because another may have replaced it. */
+    private void sendCurrentFile(HttpExchange exchange, LeaseFsClient client, String path, ReadOptions options)
+            throws IOException {
+        long deletedFileId = -1;
+        while (true) {
+            LeaseFsInputStream input = client.openFile(path);
+            long fileId = input.getFileId();
+            try (input) {
+                downloads.sendFile(exchange, path, input, options);
+                return;
+            } catch (LeaseFsException error) {
+                if (error.getCode() != ErrorCode.NOT_FOUND || fileId == deletedFileId || !exchange.tryResetContent()) {
+                    throw error;
+                }
+                deletedFileId = fileId;
             }
         }
     }

@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,20 @@ public final class HttpExchange {
 
     public void setHeader(String name, String value) {
         response.getHeaders().put(name, value);
+    }
+
+    /** Removes the headers that describe the response's content, and returns false if they have been sent. */
+    public boolean tryResetContent() {
+        if (response.isCommitted()) {
+            return false;
+        }
+        response.getHeaders()
+                .remove(EnumSet.of(
+                        HttpHeader.ETAG,
+                        HttpHeader.ACCEPT_RANGES,
+                        HttpHeader.CONTENT_RANGE,
+                        HttpHeader.CONTENT_LENGTH));
+        return true;
     }
 
     public void sendNoContent() throws IOException {
