@@ -114,3 +114,13 @@ In seed 16, one of the `rebalance` fault's commands failed once with "not the le
 | `NamespaceActor`, `RandomEdits`, `RandomizedRun` | new operations dilute the old ones, and every seed runs a different scenario |
 | `SharedCluster` | the Hadoop tests use TLS in place of plaintext |
 | permanent deletes in eight test classes, `MetadataRefillTest`, `OperatorDecisionTest`, `ModuleBoundaryTest` | as strict as before, for the new behavior and modules |
+
+## A fourth location after a slow creation
+
+`AdminCommandTest` killed a chunk's first location, and once `fsck` still found three replicas. A throwaway test paused all
+four chunk servers during a write. With pauses of 600 to 1,950 ms, 9 of 10 files had four locations directly after their
+close, and three 1.5 s later. The creation had timed out, and its retry left an empty replica with the same chunk id and
+version. The log keeps no pipeline id after a seal, so the leader offers that replica until its server has answered the seal.
+Readers skip it. Storing the id would cost 8 of 17 bytes per chunk, and hiding all unsealed replicas would delay every read
+after a close. So the API documents the fourth location, and the tests' `findReplicaServers` waits until it is gone. The
+failed run left no log, so this cause is inferred.

@@ -5,9 +5,11 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,8 +69,21 @@ public record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunne
         });
     }
 
-    /** Returns the chunk servers that hold the byte of {@code path} at {@code offset}. */
+    /**
+     * Returns the chunk servers that hold the byte of {@code path} at {@code offset}. It waits while there are more than
+     * three locations: one of those is a surplus copy, or the empty replica of a creation that timed out.
+     */
     public List<LocalNode> findReplicaServers(String path, long offset) throws IOException {
+        var deadline = new Deadline(Conditions.TIMEOUT);
+        List<LocalNode> servers = listLocations(path, offset);
+        while (servers.size() > Protocols.REPLICA_COUNT) {
+            deadline.waitForNextPoll("%s has the locations %s at offset %d".formatted(path, servers, offset));
+            servers = listLocations(path, offset);
+        }
+        return servers;
+    }
+
+    private List<LocalNode> listLocations(String path, long offset) throws IOException {
         List<String> addresses = client.getChunkLocations(path, offset, 1).getFirst().servers().stream()
                 .map(ServerEndpoint::getAddress)
                 .toList();
