@@ -409,16 +409,17 @@ public class LeaseFsFileSystem extends FileSystem implements LeaseRecoverable {
                 client.createDirectory(pathName, createParents);
                 return;
             } catch (LeaseFsException error) {
-                try {
-                    if (!createParents
-                            && error instanceof AlreadyExistsException
-                            && getFileStatus(path).isDirectory()) {
-                        return;
-                    }
-                } catch (FileNotFoundException deletedPath) {
-                    continue;
+                if (createParents || !(error instanceof AlreadyExistsException)) {
+                    throw translateCreationException(error);
                 }
-                throw translateCreationException(error);
+            }
+            try {
+                if (getFileStatus(path).isFile()) {
+                    throw new FileAlreadyExistsException(pathName + " already exists as a file");
+                }
+                return;
+            } catch (FileNotFoundException error) {
+                // The path was deleted between the two steps.
             }
         }
     }
