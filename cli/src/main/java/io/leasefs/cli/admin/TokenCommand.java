@@ -7,6 +7,8 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.TokenRecord;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +26,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             TokenCommand.CreateCommand.class,
             TokenCommand.ListCommand.class,
-            TokenCommand.RevokeCommand.class
+            TokenCommand.RevokeCommand.class,
+            TokenCommand.ResumeCommand.class
         })
 final class TokenCommand {
     @Command(name = "create", description = "Create a token and print it. The cluster keeps only its hash.")
@@ -91,6 +94,14 @@ final class TokenCommand {
         @Override
         protected void runWithClient(LeaseFsClient client) throws IOException {
             client.revokeToken(name);
+        }
+    }
+
+    @Command(name = "resume", description = "Accept the listed tokens again after a restore.")
+    static final class ResumeCommand extends AdminCommand.DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setResumeTokens(Empty.getDefaultInstance());
         }
     }
 }

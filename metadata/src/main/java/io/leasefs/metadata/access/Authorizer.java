@@ -46,6 +46,11 @@ final class Authorizer {
                     "the token is %s",
                     request.getToken().isEmpty() ? "missing or malformed" : "unknown or revoked");
         }
+        if (state.getMaintenance().getAreTokensSuspended() && !token.equals(ROOT_TOKEN)) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAUTHENTICATED,
+                    "after a loss of metadata only the root token is accepted, until `leasefs admin token resume`");
+        }
         return token;
     }
 

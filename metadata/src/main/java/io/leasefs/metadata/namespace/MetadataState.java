@@ -99,10 +99,15 @@ public final class MetadataState {
 
     /** Returns a snapshot that, once it is loaded, is not served before the generation has been raised. */
     public StateSnapshot takeBackupSnapshot() {
-        return takeSnapshot(Maintenance.newBuilder()
-                .setNeedsGeneration(true)
+        return takeSnapshot(
+                createMaintenanceAfterLoss().setNeedsGeneration(true).build());
+    }
+
+    /** The lost edits may have kept a file from expiring, or revoked a token. */
+    private Maintenance.Builder createMaintenanceAfterLoss() {
+        return Maintenance.newBuilder()
                 .setIsExpirySuspended(true)
-                .build());
+                .setAreTokensSuspended(!tokens.listTokens("").isEmpty());
     }
 
     private StateSnapshot takeSnapshot(Maintenance storedMaintenance) {
@@ -237,6 +242,8 @@ public final class MetadataState {
                         .build();
             case RESUME_EXPIRY ->
                 maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
+            case RESUME_TOKENS ->
+                maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
@@ -304,7 +311,7 @@ public final class MetadataState {
         if (!idAllocator.raiseGeneration(generation)) {
             return;
         }
-        maintenance = Maintenance.newBuilder().setIsExpirySuspended(true).build();
+        maintenance = createMaintenanceAfterLoss().build();
         for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {
             fileEditor.restartRecovery(fileId, timeMillis);
         }

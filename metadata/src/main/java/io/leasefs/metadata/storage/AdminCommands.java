@@ -66,6 +66,8 @@ final class AdminCommands {
                             Edit.newBuilder()
                                     .setRebalanceBytesPerSecond(Math.max(0, request.getRebalanceBytesPerSecond())),
                             callback);
+                case RESUME_TOKENS ->
+                    scope.proposeEdit(Edit.newBuilder().setResumeTokens(Empty.getDefaultInstance()), callback);
                 case RESUME_EXPIRY ->
                     scope.proposeEdit(Edit.newBuilder().setResumeExpiry(Empty.getDefaultInstance()), callback);
                 case READ_BACKUP, TRANSFER_LEADERSHIP_ADDRESS, SET_MEMBERS, OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->

@@ -55,6 +55,12 @@ final class RestoreMonitor {
                     "Retention and the trash delete nothing, because lost edits may have kept a file from expiring.",
                     "Check the retention periods and the trash, then run `leasefs admin resume-expiry`."));
         }
+        if (scope.state().getMaintenance().getAreTokensSuspended()) {
+            status.addAlerts(createAlert(
+                    "tokens_suspended",
+                    "Only the root token is accepted, because lost edits may have revoked any other.",
+                    "Check the token list and repeat any lost revocation, then run `leasefs admin token resume`."));
+        }
     }
 
     private List<String> listAwaitedServers() {

@@ -45,6 +45,7 @@ class StoredClusterTest {
         try (var stored = StoredCluster.extractArchive(archiveFile, directory)) {
             TestCluster cluster = stored.cluster();
             startAndVerifyCluster(stored);
+            verifyReaderToken(stored);
 
             for (String name : TREE_NAMES) {
                 cluster.client().restorePath("/" + name + "/deleted");
@@ -79,6 +80,8 @@ class StoredClusterTest {
                     .assertSuccess();
 
             startAndVerifyCluster(stored);
+            stored.cluster().commands().runCommand("admin", "token", "resume").assertSuccess();
+            verifyReaderToken(stored);
         }
     }
 
@@ -104,7 +107,10 @@ class StoredClusterTest {
 
         assertThat(stored.verifyAndDescribeState()).isEqualTo(Files.readAllLines(stored.getDescriptionFile()));
         cluster.waitUntilFullyReplicated();
-        try (LeaseFsClient reader = cluster.client().withToken(Token.readFile(stored.getReaderTokenFile()))) {
+    }
+
+    private static void verifyReaderToken(StoredCluster stored) throws IOException {
+        try (LeaseFsClient reader = stored.cluster().client().withToken(Token.readFile(stored.getReaderTokenFile()))) {
             assertThat(reader.getStatus("/image/empty").length()).isZero();
             assertThatThrownBy(() -> reader.getStatus("/log/empty")).isInstanceOf(PermissionDeniedException.class);
             assertThatThrownBy(() -> reader.deletePath("/image/empty", false))

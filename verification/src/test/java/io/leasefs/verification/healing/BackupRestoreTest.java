@@ -3,12 +3,16 @@ package io.leasefs.verification.healing;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.error.UnauthenticatedException;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.acceptance.SeededContent;
@@ -19,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -57,11 +62,14 @@ final class BackupRestoreTest {
         LeaseFsOutputStream upload = client.createFile("/upload", CreateOptions.DEFAULT.withPublishOnClose(true));
         upload.write(CONTENT.generateBytes(0, PART_BYTES));
         upload.flush();
+        Token keptToken = client.createToken("kept", Set.of(Permission.READ), List.of("/"));
+        Token revokedToken = client.createToken("revoked", Set.of(Permission.ADMIN), List.of("/"));
         Path olderBackup = createBackup("older");
 
         recorder.writeInput(CONTENT.generateBytes(PART_BYTES, PART_BYTES));
         recorder.waitForAcknowledgement(2 * PART_BYTES);
         upload.close();
+        client.revokeToken("revoked");
         fixture.runCommand("trash", "restore", "/undeleted").assertSuccess();
         appendPart("/appended");
         client.recoverLease("/recovered");
@@ -87,6 +95,7 @@ final class BackupRestoreTest {
         appendPart("/appended");
         assertLength("/appended", 2 * PART_BYTES);
         createFile("/first-generation");
+        assertTokensAreSuspendedUntilResumed(keptToken, revokedToken);
         fixture.waitForAlert("unknown_replicas");
         fixture.runCommand("admin", "wait-until-safe").assertSuccess();
         assertLength("/expiring/file", PART_BYTES);
@@ -113,6 +122,19 @@ final class BackupRestoreTest {
                 () -> client.getClusterStatus().getStorage().getUnknownReplicaCount() == 0);
         assertLength("/live", 2 * PART_BYTES);
         fixture.cluster.waitUntilFullyReplicated();
+    }
+
+    private void assertTokensAreSuspendedUntilResumed(Token keptToken, Token revokedToken) throws Exception {
+        for (Token token : List.of(keptToken, revokedToken)) {
+            assertThatThrownBy(() -> client.withToken(token).getStatus("/appended"))
+                    .isInstanceOf(UnauthenticatedException.class)
+                    .hasMessageContaining("admin token resume");
+        }
+        client.revokeToken("revoked");
+        fixture.runRemedy(fixture.waitForAlert("tokens_suspended"), "admin", "token", "resume");
+        assertThat(client.withToken(keptToken).getStatus("/appended").isOpen()).isFalse();
+        assertThatThrownBy(() -> client.withToken(revokedToken).getStatus("/appended"))
+                .hasMessageContaining("unknown or revoked");
     }
 
     private void assertRefusals(Path backup) throws Exception {
