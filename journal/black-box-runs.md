@@ -124,3 +124,17 @@ version. The log keeps no pipeline id after a seal, so the leader offers that re
 Readers skip it. Storing the id would cost 8 of 17 bytes per chunk, and hiding all unsealed replicas would delay every read
 after a close. So the API documents the fourth location, and the tests' `findReplicaServers` waits until it is gone. The
 failed run left no log, so this cause is inferred.
+
+## Review of changed tests after `57e23fa`
+
+An independent check, made from the tests and the manuals.
+
+| Change | Verdict |
+|---|---|
+| `findReplicaServers` waits, `4b4bbdf` | As strict for the seven calls that only choose servers. **Weaker** in `RecordingThroughFaultsTest`, which asserts three locations without the dead server: a fourth one, even that server, passed if it went within 3 minutes. That test lists the locations without a wait again |
+| the checker accepts entries without an id, `6ca9076` | **Slightly weaker**: Hadoop and HTTP report no ids and were recorded with 0, so a wrong 0 from the Java client passed too. They now have a separate value. Its other changes add checks, or affect only the new clients |
+| `BlackBoxFaultTest` gains four loads, `3239288` | The Java workers keep their seeds. **Slightly weaker**: a failed restore from the trash could satisfy the expected `FILE_LOST`. It must come from a final read again |
+| `MetadataRefillTest`, image version 4, `3ab7bd7` | **Slightly weaker**: the flipped bit now gave a newer version, and no test refused an older image. It tries both |
+| `StoredClusterTest` resumes tokens, `b11288d` | As strict: both cases keep all three assertions on the stored token. The case without a restore does not resume, so it also fails on a needless suspension |
+| three `GatewayHttpTest` rows send `Content-Length`, `fc51cd0` | As strict: they still expect 409 for an empty body, and a new row expects 411 without the header |
+| `ModuleBoundaryTest` exempts `StreamLoopPool`, `76cef82` | As strict for every class that it covered. The class is new, and only two exempt classes name it. The simulator does not run it, so it depends on the tests with real threads |

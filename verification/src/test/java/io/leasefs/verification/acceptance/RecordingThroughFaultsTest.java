@@ -59,7 +59,7 @@ class RecordingThroughFaultsTest {
         pausedLeader.resume();
         assertRecordingsProceed();
 
-        LocalNode killedServer = cluster.findReplicaServers(
+        LocalNode killedServer = cluster.listLocations(
                         busiest.path(), busiest.feed().getWrittenBytes() - 1)
                 .getFirst();
         killedServer.kill();
@@ -81,7 +81,7 @@ class RecordingThroughFaultsTest {
             assertThat(cluster.verifyFile(recording.path(), recording.content()))
                     .isEqualTo(length);
             for (ChunkLocation chunk : cluster.client().getChunkLocations(recording.path(), 0, length)) {
-                assertThat(cluster.findReplicaServers(recording.path(), chunk.startOffset()))
+                assertThat(cluster.listLocations(recording.path(), chunk.startOffset()))
                         .hasSize(3)
                         .doesNotContain(killedServer);
             }

@@ -83,7 +83,8 @@ public record TestCluster(LocalCluster nodes, LeaseFsClient client, CommandRunne
         return servers;
     }
 
-    private List<LocalNode> listLocations(String path, long offset) throws IOException {
+    /** Returns the chunk servers that the leader lists now for the byte of {@code path} at {@code offset}. */
+    List<LocalNode> listLocations(String path, long offset) throws IOException {
         List<String> addresses = client.getChunkLocations(path, offset, 1).getFirst().servers().stream()
                 .map(ServerEndpoint::getAddress)
                 .toList();

@@ -61,7 +61,8 @@ class BlackBoxFaultTest {
                 client.deletePath(client.listDirectory("/").getFirst().path(), true);
             }
             assertThat(runFaultTest(1, "verify --min-successes 0" + config))
-                    .contains("FILE_LOST", "NAMESPACE_NOT_LINEARIZABLE");
+                    .contains("NAMESPACE_NOT_LINEARIZABLE")
+                    .containsPattern("FILE_LOST.*\n.*OPEN_NEW.*\n.*FINAL_READ");
         }
     }
 

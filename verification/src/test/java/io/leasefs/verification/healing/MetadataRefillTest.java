@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class MetadataRefillTest {
     private static final SeededContent CONTENT = new SeededContent(1);
+    private static final int IMAGE_VERSION = 4;
     private static final int IMAGE_VERSION_POSITION = 11;
 
     private static HealingFixture fixture;
@@ -46,7 +47,7 @@ final class MetadataRefillTest {
     void refillsDamagedServerFromItsPeers(String fileSuffix) throws Exception {
         LocalNode server = stopServerWithImage();
         Path file = findLargestFile(server, fileSuffix);
-        flipBit(file, (int) Files.size(file) / 2);
+        flipBits(file, (int) Files.size(file) / 2, 2);
 
         fixture.nodes.startNode(server);
         waitUntilRefilled(server);
@@ -60,13 +61,18 @@ final class MetadataRefillTest {
     void refusesToStartOnImageOfUnknownVersion() throws Exception {
         LocalNode server = stopServerWithImage();
         Path image = findLargestFile(server, "/image");
-        flipBit(image, IMAGE_VERSION_POSITION);
+        for (int version : List.of(IMAGE_VERSION - 1, IMAGE_VERSION + 1)) {
+            flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
 
-        fixture.runCommand("metadata-server", "--config", server.getConfigFile().toString())
-                .assertFailure("format version 6, expected 4");
+            fixture.runCommand(
+                            "metadata-server",
+                            "--config",
+                            server.getConfigFile().toString())
+                    .assertFailure("format version %d, expected %d".formatted(version, IMAGE_VERSION));
 
-        assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
-        flipBit(image, IMAGE_VERSION_POSITION);
+            assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
+            flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
+        }
         fixture.nodes.startNode(server);
         fixture.waitUntilNoAlerts();
     }
@@ -130,9 +136,9 @@ final class MetadataRefillTest {
                 .orElseThrow();
     }
 
-    private static void flipBit(Path file, int position) throws IOException {
+    private static void flipBits(Path file, int position, int mask) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[position] ^= 2;
+        bytes[position] ^= (byte) mask;
         Files.write(file, bytes);
     }
 }

@@ -145,7 +145,7 @@ record NamespaceState(Map<String, Inode> inodes) {
         }
         Map<String, Inode> next = new TreeMap<>(inodes);
         for (Entry entry : entries) {
-            if (entry.inodeId() == UNBOUND_ID && entry.directory() == isDirectory(entry.path())) {
+            if (entry.inodeId() == Entry.UNREPORTED_ID && entry.directory() == isDirectory(entry.path())) {
                 continue;
             }
             Inode observed = new Inode(entry.directory(), entry.inodeId());

@@ -29,8 +29,11 @@ public record Response(
         CORRUPT
     }
 
-    /** An inode, with its path below the scope. {@code inodeId} is 0 if the interface does not show it. */
-    public record Entry(String path, boolean directory, long inodeId) {}
+    /** An inode, with its path below the scope. */
+    public record Entry(String path, boolean directory, long inodeId) {
+        /** The {@code inodeId} from an interface that reports none. */
+        public static final long UNREPORTED_ID = -1;
+    }
 
     /** A maximal range {@code [start, end)} of bytes from one writer. */
     public record Segment(long writerId, long start, long end) {}

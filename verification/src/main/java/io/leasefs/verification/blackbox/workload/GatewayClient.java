@@ -109,7 +109,7 @@ public final class GatewayClient {
     private Response listEntries(Request request) throws IOException {
         HttpResponse<byte[]> response = fetchResponse(createRequest(request.scope() + request.path()));
         if (!response.headers().firstValue("Content-Type").orElse("").contains("json")) {
-            return Response.ofEntries(List.of(new Entry(request.path(), false, 0)));
+            return Response.ofEntries(List.of(new Entry(request.path(), false, Entry.UNREPORTED_ID)));
         }
         return Response.ofEntries(new ObjectMapper()
                 .readTree(response.body())
@@ -120,7 +120,7 @@ public final class GatewayClient {
                                 .asText()
                                 .substring(request.scope().length()),
                         entry.required("type").asText().equals("directory"),
-                        0))
+                        Entry.UNREPORTED_ID))
                 .toList());
     }
 

@@ -129,8 +129,10 @@ public final class HadoopClient implements WriterClient {
 
     private static Response describeStatuses(String tree, FileStatus... statuses) {
         return Response.ofEntries(Stream.of(statuses)
-                .map(status ->
-                        new Entry(status.getPath().toUri().getPath().substring(tree.length()), status.isDirectory(), 0))
+                .map(status -> new Entry(
+                        status.getPath().toUri().getPath().substring(tree.length()),
+                        status.isDirectory(),
+                        Entry.UNREPORTED_ID))
                 .toList());
     }
 

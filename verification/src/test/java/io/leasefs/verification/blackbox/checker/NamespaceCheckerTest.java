@@ -158,9 +158,16 @@ class NamespaceCheckerTest {
     @Test
     void keepsFileIdAcrossResponseWithoutOne() {
         addOperation(0, 1, CREATE, "/a", createFileResponse("/a", 7));
-        addOperation(2, 3, FINAL_TREE, "", createFileResponse("/a", 0));
+        addOperation(2, 3, FINAL_TREE, "", createFileResponse("/a", Entry.UNREPORTED_ID));
         assertLinearizable(true);
         addOperation(4, 5, FINAL_TREE, "", createFileResponse("/a", 8));
+        assertLinearizable(false);
+    }
+
+    @Test
+    void rejectsFileIdZero() {
+        addOperation(0, 1, CREATE, "/a", createFileResponse("/a", 7));
+        addOperation(2, 3, FINAL_TREE, "", createFileResponse("/a", 0));
         assertLinearizable(false);
     }
 
