@@ -181,6 +181,58 @@ HDFS was not run in these series. Against its earlier 14 to 15 GB/s, twice HDFS 
 The costs are up to 16 more threads per client, each with its own connections, and that a
 stream opened beside another, even an idle one, receives on one thread instead of several.
 
+## Pacing, adaptive read-ahead and aligned requests
+
+Runs of several seconds drift by more than these changes gain. So one client JVM switched between the variants every
+0.4 s, 16 times each, on a warm cluster, with the load of `bench streams --modes read --streams 16`. Each cell is the
+median in GB/s, with the quartiles. The other 16 cores ran tests, and the first series had 0.6 cores of steal.
+
+| Variant | First series | Second series |
+|---|---|---|
+| before, but without pacing | 15.7 (15.0-16.6) | 19.7 (18.5-20.2) |
+| adaptive read-ahead (kept) | 16.5 (15.8-17.2) | |
+| a fixed read-ahead of 2 MiB, as in the next five rows | 16.4 (15.9-18.2) | |
+| aligned requests (kept) | 17.8 (16.6-18.8) | |
+| no stream on the shared loops (kept) | 17.5 (16.5-18.7) | |
+| `TCP_CORK` around a response | 17.2 (16.6-18.2) | |
+| read-ahead that grows 8 times as fast | 17.3 (16.2-18.2) | |
+| `SO_RCVLOWAT` set to the rest of a frame | 16.5 (16.0-17.2) | |
+| the three kept changes | | 23.2 (22.3-24.0) |
+| and `TCP_CORK`, as in the next three rows | | 23.3 (22.1-24.1) |
+| faster growth | 18.8 (17.8-19.6), with the fixed 2 MiB | 23.1 (22.1-24.4) |
+| `SO_RCVLOWAT` | | 22.9 (22.4-24.1) |
+| the segments in 2 MiB folios | | 26.7 (25.2-27.0) |
+| HDFS, 5 s before and after the series | | 13.4, 13.6 |
+| `measure-loopback`, with 128 KiB and 2 MiB of buffers | | 42.0, 38.5 |
+
+- **The servers still paced.** A profile showed `tcp_pace_kick` on sockets that had Reno. They were accepted with BBR and
+  switched afterwards, which leaves pacing on. The listening socket now has Reno if its address is loopback. The timers
+  were about an eighth of the read loops' samples, and are gone. The one timing of this change alone was disturbed, and
+  showed no gain. Like Reno itself, it does nothing between machines.
+- **Read-ahead shrinks only on a private loop.** With 2 MiB, one stream on the shared loops fell from 3.5 to 2.0 GB/s.
+  The signal is a recent response below 1 ms, not the mean latency, which grows with the read-ahead itself. An expiry of
+  100 ms instead of 20 gained nothing.
+- **Requests were unaligned,** because the growing read-ahead left them wherever its last step ended. One request per chunk
+  then became two serial ones, and unless it fell on a packet boundary, each end's packet was sent twice.
+- **The first stream always used the shared loops,** which cost more per byte. It now does so only while at most half of
+  the private loops are in use. Alone on a private loop it would reach 2.3 instead of 3.5 GB/s.
+- **`TCP_CORK` and faster growth** did not repeat their gain, and the second would over-read hard disks.
+- **Large folios** would bring the ratio to 1.97. They were made from outside, with `MADV_COLLAPSE` on Linux 7.3. That took
+  5.6 ms of CPU per 2 MiB and saves 0.18 ms per read of it, so it pays after 30 reads. It also needs all of an aligned
+  2 MiB in memory, which in a log of interleaved recordings is mostly other files. Only the benchmark would gain.
+
+A profile at 20 GB/s afterwards, with `TCP_CORK`:
+
+| Share of 16 cores | |
+|---|---|
+| 26% | `recv`, of which the copy is 19 |
+| 22% | `sendfile` |
+| 12% | the copy to the caller 5, CRC32C 4, the benchmark's check 2.4 |
+| 13% | the rest of the servers' read loops: Java 7, `mincore` 4 |
+| 12% | the rest of the client, of which sending requests and waking the servers is 3 |
+| 8% | the metadata servers, for 300 opens per second; compilers and collectors |
+| 7% | idle |
+
 ## Readers beside feeds
 
 500 feeds of 32 KiB/s with 50 followers, 10 s each, one run each on one cluster:

@@ -36,7 +36,9 @@ final class StreamLoopPool {
 
     /** Returns the assignment of a new stream, which must release it. */
     synchronized Assignment assignLoop() {
-        if (sharedStreamCount > 0 && !isClosed && canRunLoop()) {
+        // Parallel receiving gains nothing while other streams occupy the processors.
+        boolean areMostLoopsBusy = loops.size() - idleLoops.size() > maxLoopCount / 2;
+        if ((sharedStreamCount > 0 || areMostLoopsBusy) && !isClosed && canRunLoop()) {
             if (!idleLoops.isEmpty()) {
                 return new Assignment(idleLoops.pop());
             }

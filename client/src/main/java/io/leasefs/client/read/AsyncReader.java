@@ -26,6 +26,7 @@ public final class AsyncReader {
     private final long fileId;
     private final FileLayout layout;
     private final FileFollower follower;
+    private final ReadAheadPolicy readAheadPolicy;
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
     private volatile boolean isClosed;
@@ -36,6 +37,7 @@ public final class AsyncReader {
         this.fileId = fileId;
         this.layout = layout;
         this.follower = new FileFollower(group, fileId, layout);
+        this.readAheadPolicy = group.createReadAheadPolicy();
         this.replicaRotation = loop.getEventLoop().getRandom().nextInt(Protocols.REPLICA_COUNT);
     }
 
@@ -90,7 +92,8 @@ public final class AsyncReader {
 
     /** Returns a cursor at {@code offset}, which the caller must close. */
     public ReadCursor createCursor(long offset, boolean hasReadAhead) {
-        return new ReadCursor(this, group.getReadAheadBudget(), offset, hasReadAhead ? group.getReadAheadBytes() : 0);
+        return new ReadCursor(
+                this, group.getReadAheadBudget(), offset, hasReadAhead ? readAheadPolicy::getLimitBytes : () -> 0);
     }
 
     /** Fails pending waits and all later calls. */
@@ -109,6 +112,10 @@ public final class AsyncReader {
 
     FileLayout getLayout() {
         return layout;
+    }
+
+    ReadAheadPolicy getReadAheadPolicy() {
+        return readAheadPolicy;
     }
 
     int getReplicaRotation() {

@@ -192,7 +192,9 @@ final class BlockFetch implements ClientLoop.Operation {
                 @Override
                 public void onPackets(VerifiedPackets packets) {
                     if (!isFinished && offset == block.getEndOffset()) {
-                        group.getHedgeTimeout().recordLatency(loop.getNanoTime() - startNanos);
+                        long latencyNanos = loop.getNanoTime() - startNanos;
+                        group.getHedgeTimeout().recordLatency(latencyNanos);
+                        reader.getReadAheadPolicy().recordLatency(latencyNanos);
                         group.getSuspects().recordResponse(List.of(server));
                         acceptPackets(packets, limitOffset);
                     }

@@ -46,9 +46,13 @@ public final class ReadBalancer {
         runOnLoop(callerLoop, readLoop, () -> readLoop.getReadPool().readPackets(address, request, pendingRead));
     }
 
+    boolean isPinned() {
+        return isPinned.getAsBoolean();
+    }
+
     private ClientLoop selectLoop(ClientLoop callerLoop) {
         long callerBytes = getPendingBytes(callerLoop).get();
-        if (callerBytes < MIN_IMBALANCE_BYTES || isPinned.getAsBoolean()) {
+        if (callerBytes < MIN_IMBALANCE_BYTES || isPinned()) {
             return callerLoop;
         }
         ClientLoop leastLoadedLoop = Collections.min(

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * A position in a file and the blocks that are being fetched from there on. Read-ahead grows with the length of the
@@ -20,13 +21,13 @@ public final class ReadCursor implements AutoCloseable {
 
     private final AsyncReader reader;
     private final MemoryBudget budget;
-    private final long maxReadAheadBytes;
+    private final LongSupplier maxReadAheadBytes;
     private final Deque<PendingBlock> blocks = new ArrayDeque<>();
     private long position;
     private long runStartOffset;
     private long expectedEndOffset;
 
-    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, long maxReadAheadBytes) {
+    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, LongSupplier maxReadAheadBytes) {
         this.reader = reader;
         this.budget = budget;
         this.position = position;
@@ -64,7 +65,7 @@ public final class ReadCursor implements AutoCloseable {
         long length = reader.getLength();
         long demandEndOffset = Math.min(length, position + Math.min(byteCount, MAX_DEMAND_BYTES));
         long readAheadBytes = Math.min(
-                maxReadAheadBytes,
+                maxReadAheadBytes.getAsLong(),
                 position < expectedEndOffset
                         ? Math.max(0, expectedEndOffset - demandEndOffset)
                         : 2 * (position - runStartOffset));
@@ -72,6 +73,10 @@ public final class ReadCursor implements AutoCloseable {
         long limitOffset = Math.min(length, Math.max(demandEndOffset, computeBlockLimit(byteCount)));
         for (long offset = getRequestedOffset(); offset < Math.min(length, demandEndOffset + readAheadBytes); ) {
             long endOffset = Math.min(limitOffset, offset + Math.min(blockBytes, Protocols.MAX_READ_BYTES));
+            if (offset >= demandEndOffset) {
+                // Aligned blocks of a file without flushes share no packet, and none spans two chunks.
+                endOffset = Math.min(endOffset, (offset / Protocols.MAX_READ_BYTES + 1) * Protocols.MAX_READ_BYTES);
+            }
             // The demand is never charged, nor is one packet, which a server sends whole anyway.
             long unchargedEndOffset = offset < demandEndOffset
                     ? Math.min(endOffset, Math.max(demandEndOffset, offset + Packets.MAX_PAYLOAD_BYTES))
@@ -111,7 +116,7 @@ public final class ReadCursor implements AutoCloseable {
 
     /** Returns the offset beyond which no block should be rounded up. */
     private long computeBlockLimit(int byteCount) {
-        if (maxReadAheadBytes == 0) {
+        if (maxReadAheadBytes.getAsLong() == 0) {
             return position + Math.max(byteCount, MIN_BLOCK_BYTES);
         }
         return position < expectedEndOffset ? expectedEndOffset : Long.MAX_VALUE;

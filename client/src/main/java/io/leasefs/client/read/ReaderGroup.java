@@ -138,8 +138,8 @@ public final class ReaderGroup {
         return operationTimeout;
     }
 
-    long getReadAheadBytes() {
-        return readAheadBytes;
+    ReadAheadPolicy createReadAheadPolicy() {
+        return new ReadAheadPolicy(loop.getEventLoop()::getNanoTime, readAheadBytes, balancer::isPinned);
     }
 
     AdaptiveTimeout getHedgeTimeout() {

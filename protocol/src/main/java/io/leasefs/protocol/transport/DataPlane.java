@@ -84,6 +84,12 @@ final class DataPlane implements AutoCloseable {
                 .group(NettyEventLoop.castLoop(acceptPool.getLoops().get(0)).getIoLoop())
                 .channelFactory((ChannelFactory<ServerSocketChannel>) unauthenticatedSockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new ChannelInitializer<ServerSocketChannel>() {
+                    @Override
+                    protected void initChannel(ServerSocketChannel channel) {
+                        Sockets.tuneForAddress(channel, address);
+                    }
+                })
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -91,7 +97,7 @@ final class DataPlane implements AutoCloseable {
                         initializeChannel(
                                 channel,
                                 tlsContext == null ? null : tlsContext.newHandler(PooledByteBufAllocator.DEFAULT));
-                        Sockets.tuneForPeer(channel, channel.remoteAddress());
+                        Sockets.tuneForAddress(channel, channel.remoteAddress());
                         channel.pipeline()
                                 .addLast(new DataHandshakeHandler(
                                         channel, clusterId, acceptors, frameBudget, unauthenticatedSockets));
@@ -185,7 +191,7 @@ final class DataPlane implements AutoCloseable {
 
     private static void connectChannel(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {
         if (!connection.isClosed()) {
-            Sockets.tuneForPeer(channel, address);
+            Sockets.tuneForAddress(channel, address);
             channel.connect(address).addListener(attempt -> {
                 if (!attempt.isSuccess()) {
                     connection.failConnection(attempt.cause());

@@ -21,6 +21,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.UnixChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -96,12 +97,14 @@ final class Sockets {
     }
 
     /**
-     * Turns pacing off for a peer on the same host, by selecting the congestion control that Linux permits to every
-     * process. Loopback has no link to protect, and where BBR is the default its timers halve the throughput. Other
-     * connections keep the operator's choice.
+     * Selects Reno, which Linux permits to every process, if {@code address} is a loopback address. Loopback has no link
+     * to protect, and where BBR is the default its pacing timers halve the throughput. Other sockets keep the
+     * operator's choice.
+     *
+     * <p>A socket that was established with BBR keeps pacing under Reno, so a listening socket needs this call too.
      */
-    static void tuneForPeer(Channel channel, InetSocketAddress peerAddress) {
-        if (channel instanceof EpollSocketChannel && peerAddress.getAddress().isLoopbackAddress()) {
+    static void tuneForAddress(Channel channel, InetSocketAddress address) {
+        if (channel instanceof UnixChannel && address.getAddress().isLoopbackAddress()) {
             byte[] name = "reno".getBytes(StandardCharsets.US_ASCII);
             try {
                 channel.config()
