@@ -21,13 +21,20 @@ final class ExtentReader implements ReadableFile {
 
     /** Reads {@code length} bytes at one address, which must lie within their segment. */
     static ByteBuffer readBlob(Disk disk, long address, int length) throws IOException {
+        return readBlob(disk, address, length, ByteBuffer.allocate(0));
+    }
+
+    /** Overwrites and returns {@code reusableBuffer}, if that has room for {@code length} bytes. */
+    static ByteBuffer readBlob(Disk disk, long address, int length, ByteBuffer reusableBuffer) throws IOException {
         try (DiskFile file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(address)))) {
             if (length < 0 || Addresses.getPosition(address) + length > file.getSize()) {
                 throw new IOException("%d bytes at address %x exceed their segment".formatted(length, address));
             }
-            ByteBuffer blob = ByteBuffer.allocate(length);
+            ByteBuffer blob = length <= reusableBuffer.capacity()
+                    ? reusableBuffer.clear().limit(length)
+                    : ByteBuffer.allocate(length);
             file.readBytes(blob, Addresses.getPosition(address));
-            return blob.clear();
+            return blob.rewind();
         }
     }
 

@@ -47,6 +47,9 @@ final class ExtentSweep {
     private final int maxReadBytes;
     private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::getNextAddress));
 
+    /** Reused, because garbage at the disk's read rate would grow the heap to its maximum. */
+    private ByteBuffer rangeBytes = ByteBuffer.allocate(0);
+
     /** Only the read of a single extent may exceed {@code maxReadBytes}. */
     ExtentSweep(Disk disk, int maxReadBytes) {
         this.disk = disk;
@@ -98,9 +101,9 @@ final class ExtentSweep {
         long startAddress = extents.getFirst().address();
         int length = (int) (extents.getLast().address() + extents.getLast().length() - startAddress);
         try {
-            ByteBuffer bytes = ExtentReader.readBlob(disk, startAddress, length);
+            rangeBytes = ExtentReader.readBlob(disk, startAddress, length, rangeBytes);
             for (Extent extent : extents) {
-                ByteBuffer extentBytes = bytes.slice((int) (extent.address() - startAddress), extent.length());
+                ByteBuffer extentBytes = rangeBytes.slice((int) (extent.address() - startAddress), extent.length());
                 if (!extent.cursor().isCancelled && !extent.cursor().consumer.consumeExtent(extentBytes)) {
                     cancelCursor(extent.cursor());
                 }

@@ -40,10 +40,12 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
     /** The copies, which nothing else references until the move is logged. */
     private final LongArrayList copyFootprint = new LongArrayList();
 
+    /** Presized and reused, because growing a buffer for each run would allocate three times the moved bytes. */
+    private final FastByteArrayOutputStream runBytes;
+
     private ExtentMap selectedExtents = ExtentMap.EMPTY;
     private int consumedCount;
     private ExtentMap runExtents = ExtentMap.EMPTY;
-    private FastByteArrayOutputStream runBytes = new FastByteArrayOutputStream();
     private @Nullable IOException readError;
 
     /** Reads the index of a sealed replica. Blocks. */
@@ -60,6 +62,9 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
                 selectedExtents = selectedExtents.appendExtent(extents.getAddress(index), extents.getLength(index));
             }
         }
+        int extentBytes = selectedExtents.getCount() == 0 ? 0 : selectedExtents.getLength(0);
+        this.runBytes = new FastByteArrayOutputStream(
+                (int) Math.min(selectedExtents.getSizeBytes(), (long) STEP_BYTES + extentBytes));
     }
 
     long getSerialNumber() {
@@ -109,7 +114,10 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
         };
     }
 
-    /** Writes the extents that were consumed since the last call, or fails with the error of a read. */
+    /**
+     * Writes the extents that were consumed since the last call, or fails with the error of a read. No extent may be
+     * consumed until the result completes, because the write uses the run's buffer.
+     */
     CompletableFuture<Void> writeRun() {
         if (readError != null) {
             return failedFuture(readError);
@@ -120,7 +128,7 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
         ExtentMap step = runExtents;
         ByteBuffer bytes = ByteBuffer.wrap(runBytes.array, 0, runBytes.length);
         runExtents = ExtentMap.EMPTY;
-        runBytes = new FastByteArrayOutputStream();
+        runBytes.reset();
         return log.writer().writeBlob(bytes, true).thenAccept(address -> recordCopy(step, address));
     }
 
