@@ -83,6 +83,16 @@ public final class SuspectList {
         return getScore(List.of(server)) >= REPEATED_DELAY_SCORE;
     }
 
+    /** Returns those of {@code servers} that are repeatedly late, except failed ones, which may have responded since. */
+    public List<ServerEndpoint> findUnresponsiveServers(List<ServerEndpoint> servers) {
+        if (getScore(servers) < REPEATED_DELAY_SCORE) {
+            return List.of();
+        }
+        return servers.stream()
+                .filter(server -> isRepeatedlyLate(server) && getScore(List.of(server)) < FAILURE_SCORE)
+                .toList();
+    }
+
     /** Returns the failed servers, and the late ones with more than half of the highest score. */
     public synchronized List<Long> getStorageIds() {
         removeExpired();

@@ -57,7 +57,7 @@ final class ChunkCreator {
     /** In index order, from {@code nextChunkIndex}. */
     private final List<Attempt> attempts = new ArrayList<>(0);
 
-    /** The members of an attempt that timed out, which the next one avoids. */
+    /** The suspected members of an attempt that timed out, or else all, which the next one avoids. */
     private List<ServerEndpoint> avoidedServers = List.of();
 
     private int nextChunkIndex;
@@ -139,8 +139,7 @@ final class ChunkCreator {
         }
         for (Attempt attempt : attempts) {
             if (!attempt.isCreated
-                    && (group.getSuspects().getScore(attempt.chunk.getMembers()) > attempt.initialScore
-                            || (isUrgent && attempt.detectLateness(silenceTimeoutNanos)))) {
+                    && (attempt.hasNewSuspect() || (isUrgent && attempt.detectLateness(silenceTimeoutNanos)))) {
                 attempt.handleTimeout();
                 return;
             }
@@ -310,6 +309,12 @@ final class ChunkCreator {
             }
         }
 
+        /** During one server's fault the healthy ones collect a few points too, so only the main suspects count. */
+        boolean hasNewSuspect() {
+            return group.getSuspects().getScore(chunk.getMembers()) > initialScore
+                    && group.getSuspects().getStorageIds().stream().anyMatch(chunk::hasMember);
+        }
+
         /** Probes the pipeline, and returns whether it is late or has a silent member, which then is a suspect. */
         boolean detectLateness(long minTimeoutNanos) {
             long waitNanos = loop.getNanoTime() - startNanos;
@@ -329,8 +334,12 @@ final class ChunkCreator {
         /** A timeout names no server, so it adds no suspect: three false ones would confine all chunks to the rest. */
         private void handleTimeout() {
             lateCount++;
-            avoidedServers =
-                    group.getSuspects().getScore(chunk.getMembers()) > initialScore ? List.of() : chunk.getMembers();
+            // A member's new points may be too few to make it one of the main suspects, which every attempt avoids.
+            long maxScore = group.getSuspects().getScore(chunk.getMembers());
+            avoidedServers = chunk.getMembers().stream()
+                    .filter(member ->
+                            maxScore <= initialScore || group.getSuspects().getScore(List.of(member)) >= maxScore)
+                    .toList();
             failAttempt(this, createTimeoutError());
         }
     }

@@ -209,6 +209,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     @Override
     public void onMemberStatus(WriterChunk chunk) {
+        chunk.getProbe().clearAnsweredSuspect(group.getSuspects());
         switchIfLate();
         advanceStream();
     }

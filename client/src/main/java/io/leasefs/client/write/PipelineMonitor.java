@@ -32,7 +32,9 @@ final class PipelineMonitor {
     /** Returns a responsive reserve if the active pipeline, which has waited for {@code waitNanos}, should be left. */
     @Nullable
     WriterChunk checkPipeline(WriterChunk activeChunk, long waitNanos) {
-        if (!window.hasPacketsInFlight() || !policy.needsProbe(waitNanos)) {
+        boolean hasUnresponsiveMember =
+                !suspects.findUnresponsiveServers(activeChunk.getMembers()).isEmpty();
+        if (!window.hasPacketsInFlight() || !policy.needsProbe(waitNanos, hasUnresponsiveMember)) {
             return null;
         }
         long silenceTimeoutNanos = policy.getSilenceTimeoutNanos();
@@ -40,7 +42,7 @@ final class PipelineMonitor {
         List<ServerEndpoint> lateMembers = probe.findSilentMember(silenceTimeoutNanos);
         boolean isStopped = !lateMembers.isEmpty();
         if (!isStopped && probe.isOverdue(waitNanos)) {
-            List<ServerEndpoint> laggingMembers = probe.findLateMembers(window);
+            List<ServerEndpoint> laggingMembers = findLaggingMembers(probe);
             // A stalled disk is not silent. Other writers have waited out the timeout for it, so this one need not.
             isStopped = laggingMembers.size() == 1 && suspects.isRepeatedlyLate(laggingMembers.get(0));
             if (isStopped || policy.isLate(waitNanos)) {
@@ -71,6 +73,13 @@ final class PipelineMonitor {
         return Math.min(maxCount, chunks.countReserves() + 1);
     }
 
+    /** An early probe finds healthy members lagging too, so those that other writers have blamed take precedence. */
+    private List<ServerEndpoint> findLaggingMembers(PipelineProbe probe) {
+        List<ServerEndpoint> laggingMembers = probe.findLateMembers(window);
+        List<ServerEndpoint> unresponsiveMembers = suspects.findUnresponsiveServers(laggingMembers);
+        return unresponsiveMembers.isEmpty() ? laggingMembers : unresponsiveMembers;
+    }
+
     /** A pipeline is left only for a less suspected one, and only a stopped one may spend the last reserved chunk. */
     private @Nullable WriterChunk findSwitchTarget(WriterChunk activeChunk, boolean isStopped) {
         WriterChunk target = chunks.findBestReserve();
@@ -89,7 +98,7 @@ final class PipelineMonitor {
     private boolean confirmTarget(WriterChunk target, long waitNanos, long silenceTimeoutNanos) {
         PipelineProbe probe = chunks.probePipeline(target, waitNanos, silenceTimeoutNanos);
         if (!probe.isAnswered() && probe.isOverdue(waitNanos)) {
-            suspects.recordDelay(List.of(probe.getFirstUnansweredMember()));
+            probe.suspectOverdueMember(suspects);
         }
         return probe.isAnswered();
     }

@@ -1,5 +1,6 @@
 package io.leasefs.client.write;
 
+import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -22,6 +23,9 @@ final class PipelineProbe {
 
     /** The latest answer. Answers arrive in pipeline order, so the next member has not answered since. */
     private @Nullable MemberStatus lastStatus;
+
+    /** The member that became a suspect only because its answer is overdue. */
+    private @Nullable ServerEndpoint overdueMember;
 
     private long overdueWaitNanos;
     private long nextProbeWaitNanos;
@@ -66,9 +70,22 @@ final class PipelineProbe {
         return waitNanos >= overdueWaitNanos;
     }
 
-    /** Requires that the probe is not {@linkplain #isAnswered answered}. */
-    ServerEndpoint getFirstUnansweredMember() {
-        return members.get(Arrays.asList(statuses).indexOf(null));
+    /** Makes the first member without an answer a suspect. Requires that the probe is not {@linkplain #isAnswered answered}. */
+    void suspectOverdueMember(SuspectList suspects) {
+        List<ServerEndpoint> member =
+                List.of(members.get(Arrays.asList(statuses).indexOf(null)));
+        if (suspects.getScore(member) == 0) {
+            overdueMember = member.get(0);
+        }
+        suspects.recordDelay(member);
+    }
+
+    /** Undoes {@link #suspectOverdueMember} once that member has answered, so that a healthy reserve is usable again. */
+    void clearAnsweredSuspect(SuspectList suspects) {
+        if (overdueMember != null && statuses[members.indexOf(overdueMember)] != null) {
+            suspects.recordResponse(List.of(overdueMember));
+            overdueMember = null;
+        }
     }
 
     /** Returns the first member that has sent its predecessor nothing for {@code timeoutNanos}, if there is one. */

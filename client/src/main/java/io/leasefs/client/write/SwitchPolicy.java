@@ -36,8 +36,9 @@ final class SwitchPolicy {
     }
 
     /** Returns whether a wait is unusual enough for a probe, which takes more messages than a flush. */
-    boolean needsProbe(long waitNanos) {
-        return waitNanos >= Math.max(MIN_PROBE_WAIT_NANOS, 4 * timeout.getMeanNanos());
+    boolean needsProbe(long waitNanos, boolean hasUnresponsiveMember) {
+        // The switches away from such a member raise the mean, which must not delay the remaining writers.
+        return waitNanos >= Math.max(MIN_PROBE_WAIT_NANOS, hasUnresponsiveMember ? 0 : 4 * timeout.getMeanNanos());
     }
 
     long getSilenceTimeoutNanos() {

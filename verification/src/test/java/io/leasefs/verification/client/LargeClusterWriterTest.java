@@ -8,6 +8,7 @@ import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.verification.simulation.ClusterOptions;
 import io.leasefs.verification.simulation.Envelope;
 import io.leasefs.verification.simulation.SimulatedChunkServer;
+import io.leasefs.verification.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,24 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
         getMembers(1).get(2 - memberIndex).pauseProcess();
 
         assertFlushCompletesWithin(ONE_SWITCH_TIMEOUT.plus(RESERVE_PROBE_TIMEOUT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void usesReserveThatAnswersLateWithoutLeader(int memberIndex) throws IOException {
+        SimulatedChunkServer lateServer = getMembers(1).get(memberIndex);
+        List.of(getMembers(0).get(0), lateServer, getMembers(2).get(0)).forEach(SimulatedNode::pauseProcess);
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+        writeNext(writer, 1000);
+        CompletableFuture<Long> flush = writer.flush();
+        cluster.runFor(ONE_SWITCH_TIMEOUT.plus(RESERVE_PROBE_TIMEOUT.multipliedBy(2)));
+
+        lateServer.resumeProcess();
+        cluster.runFor(RESERVE_PROBE_TIMEOUT);
+
+        assertThat(flush).isCompletedWithValue(2000L);
+        cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
+        assertContent(PATH, 2000);
     }
 
     @Test
