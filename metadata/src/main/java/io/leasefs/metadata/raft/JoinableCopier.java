@@ -2,9 +2,6 @@ package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -21,13 +18,8 @@ class JoinableCopier extends LocalSnapshotCopier {
 
     @Override
     public void start() {
-        try {
-            Field future = LocalSnapshotCopier.class.getDeclaredField("future");
-            future.setAccessible(true);
-            future.set(this, ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
-        }
+        RaftInternals.writeField(
+                LocalSnapshotCopier.class, this, "future", ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
     }
 
     @Override
@@ -42,14 +34,8 @@ class JoinableCopier extends LocalSnapshotCopier {
         try {
             // A cancellation sets the error first, so a task that gets the permit after join does nothing.
             if (isOk()) {
-                Method method = LocalSnapshotCopier.class.getDeclaredMethod("startCopy");
-                method.setAccessible(true);
-                method.invoke(this);
+                RaftInternals.invokeMethod(LocalSnapshotCopier.class, this, "startCopy");
             }
-        } catch (InvocationTargetException e) {
-            throw new IllegalStateException("cannot download a snapshot", e);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
         } finally {
             copyPermit.release();
         }

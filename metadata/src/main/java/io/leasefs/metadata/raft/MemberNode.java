@@ -26,9 +26,9 @@ final class MemberNode extends NodeImpl {
         try {
             if (!isLeader(false)) {
                 // If the last member list in the log has one address, JRaft takes the whole log as committed.
-                NodeInternals.setCommitIndex(this, getLastAppliedLogIndex());
+                RaftInternals.setCommitIndex(this, getLastAppliedLogIndex());
                 // JRaft does not start a learner's timer, not even when the learner becomes a member.
-                ((RepeatedTimer) NodeInternals.readField(this, "electionTimer")).start();
+                ((RepeatedTimer) RaftInternals.readField(this, "electionTimer")).start();
             }
         } finally {
             writeLock.unlock();
@@ -41,7 +41,7 @@ final class MemberNode extends NodeImpl {
     public void handleReadIndexRequest(ReadIndexRequest request, RpcResponseClosure<ReadIndexResponse> done) {
         readLock.lock();
         try {
-            var membership = (ConfigurationEntry) NodeInternals.readField(this, "conf");
+            var membership = (ConfigurationEntry) RaftInternals.readField(this, "conf");
             if (isLeader(false) && !(membership.isStable() && membership.contains(getServerId()))) {
                 done.run(new Status(RaftError.EAGAIN, "a membership change is in progress"));
             } else {

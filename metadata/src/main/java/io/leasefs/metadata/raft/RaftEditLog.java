@@ -2,7 +2,6 @@ package io.leasefs.metadata.raft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.common.base.Preconditions;
@@ -47,7 +46,6 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     private final MemberContext context;
     private final MemberService service;
     private final BackupService backups;
-    private final ReadBarrierBatcher readBarriers;
     private volatile @Nullable RaftMember member;
 
     /**
@@ -79,7 +77,6 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
         this.context = context;
         service = new MemberService(context);
         backups = new BackupService(context.loop());
-        readBarriers = new ReadBarrierBatcher(context.loop(), this::requestReadIndex);
     }
 
     /** Returns the service that this member's gRPC server must offer to the other members. */
@@ -130,15 +127,12 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
 
     @Override
     public void awaitReadBarrier(Consumer<Boolean> callback) {
-        readBarriers.awaitBarrier(callback);
-    }
-
-    private void requestReadIndex(ReadIndexClosure closure) {
+        var round = new ReadIndexRound(context.loop(), callback);
         RaftMember current = member;
         if (current == null) {
-            closure.run(createStoppedStatus());
+            round.run(createStoppedStatus());
         } else {
-            current.getNode().readIndex(new byte[0], closure);
+            current.getNode().readIndex(new byte[0], round);
         }
     }
 

@@ -84,9 +84,9 @@ final class RaftMember implements AutoCloseable {
             throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
         }
         // JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit.
-        logManager = (LogManager) NodeInternals.readField(node, "logManager");
+        logManager = (LogManager) RaftInternals.readField(node, "logManager");
         // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
-        commitIndex = ((BallotBox) NodeInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
+        commitIndex = ((BallotBox) RaftInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
@@ -118,14 +118,14 @@ final class RaftMember implements AutoCloseable {
         bridge.allowLeadership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        var watchdog = new ElectionWatchdog(() -> NodeInternals.handleElectionTimeout(node));
+        var watchdog = new ElectionWatchdog(() -> RaftInternals.handleElectionTimeout(node));
         maintenanceThread.scheduleWithFixedDelay(
                 () -> checkLeaderSilence(watchdog), 0, ElectionWatchdog.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void checkLeaderSilence(ElectionWatchdog watchdog) {
         try {
-            watchdog.checkSilence(NodeInternals.getLastLeaderContactMillis(node), Utils.monotonicMs());
+            watchdog.checkSilence(RaftInternals.getLastLeaderContactMillis(node), Utils.monotonicMs());
         } catch (RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft;
 
+import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import io.leasefs.protocol.Memberships;
@@ -146,13 +147,12 @@ final class VoteGate {
     }
 
     private Alert createAlert(String kind, String reason) {
-        return Alert.newBuilder()
-                .setKind(kind)
-                .setCause("metadata server %s does not vote: %s".formatted(address, reason))
-                .setRemedy(("Start the named servers with their data. If that is impossible, accept the possible loss"
+        return Alerts.createAlert(
+                kind,
+                "metadata server %s does not vote: %s".formatted(address, reason),
+                ("Start the named servers with their data. If that is impossible, accept the possible loss"
                                 + " of acknowledged edits with `leasefs admin override-vote-gate %s`.")
-                        .formatted(address))
-                .build();
+                        .formatted(address));
     }
 
     private List<String> listPeers() {

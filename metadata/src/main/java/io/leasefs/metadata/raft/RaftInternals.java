@@ -1,0 +1,61 @@
+package io.leasefs.metadata.raft;
+
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+
+/** Reflective access to the private members of JRaft's classes. */
+final class RaftInternals {
+    private RaftInternals() {}
+
+    /** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
+    static long getLastLeaderContactMillis(NodeImpl node) {
+        return (Long) readField(node, "lastLeaderTimestamp");
+    }
+
+    /** Does what the election timer does: starts a pre-vote if the node is a follower whose leader is silent. */
+    static void handleElectionTimeout(NodeImpl node) {
+        invokeMethod(NodeImpl.class, node, "handleElectionTimeout");
+    }
+
+    /** Must precede all requests to the node. */
+    static void setCommitIndex(NodeImpl node, long commitIndex) {
+        writeField(BallotBox.class, readField(node, "ballotBox"), "lastCommittedIndex", commitIndex);
+    }
+
+    static Object readField(NodeImpl node, String name) {
+        try {
+            return getAccessibleField(NodeImpl.class, name).get(node);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    static void writeField(Class<?> declaringClass, Object target, String name, Object value) {
+        try {
+            getAccessibleField(declaringClass, name).set(target, value);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    static void invokeMethod(Class<?> declaringClass, Object target, String name) {
+        try {
+            Method method = declaringClass.getDeclaredMethod(name);
+            method.setAccessible(true);
+            method.invoke(target);
+        } catch (InvocationTargetException e) {
+            throw new IllegalStateException("%s.%s failed".formatted(declaringClass.getSimpleName(), name), e);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("unsupported JRaft version", e);
+        }
+    }
+
+    private static Field getAccessibleField(Class<?> declaringClass, String name) throws NoSuchFieldException {
+        Field field = declaringClass.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+}
