@@ -61,6 +61,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private EventLoop.@Nullable Timer listTimer;
     private EventLoop.@Nullable Timer deadline;
     private long listRequestCount;
+    private boolean hasDeadlinePassed;
     private boolean isFollowing;
     private boolean isListUrgent;
     private boolean isStopped;
@@ -150,6 +151,8 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
             // Without any list, the metadata call's own timeout names the servers that it tried.
             if (list.hasStatus() || timeout.compareTo(group.getOperationTimeout()) < 0) {
                 fail(createTimeout(timeout));
+            } else {
+                hasDeadlinePassed = true;
             }
         });
         listChunks();
@@ -214,6 +217,9 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         }
         previousWatches.values().forEach(OpenChunkWatch::close);
         publishObservation(false);
+        if (hasDeadlinePassed) {
+            fail(createTimeout(group.getOperationTimeout()));
+        }
     }
 
     private void publishObservation(boolean hasChunkStopped) {

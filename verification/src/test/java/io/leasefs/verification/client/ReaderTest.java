@@ -111,6 +111,31 @@ class ReaderTest extends SimulatedClientFixture {
     }
 
     @Test
+    void openTimesOutIfFirstListArrivesAfterDeadline() throws IOException {
+        startRecording(writerClient, PATH);
+        var pausedClient = cluster.createClient(config -> config.withOperationTimeout(Duration.ofSeconds(2)));
+        writerClient.crashProcess();
+        cluster.getChunkServers().forEach(SimulatedNode::pauseProcess);
+        MessageRule heldList = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(MetadataResponse.class, MetadataResponse::hasChunkList));
+        CompletableFuture<AsyncReader> open = pausedClient.getAsyncClient().openFile(PATH);
+        cluster.waitUntil(() -> heldList.getMatchCount() > 0);
+
+        // A pause advances the reader's deadline more than the timeout of its metadata call.
+        for (int pauseIndex = 0; pauseIndex < 10; pauseIndex++) {
+            pausedClient.pauseProcess();
+            cluster.runFor(Duration.ofMillis(300));
+            pausedClient.resumeProcess();
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        heldList.removeRule();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(open).isDone();
+        assertFailure(open, ErrorCode.TIMEOUT);
+    }
+
+    @Test
     void readsAheadOnlyDuringSequentialRun() throws IOException {
         writerClient.writeFile(PATH, generateBytes(0, 40 * CHUNK_BYTES));
         AsyncReader reader = cluster.waitForResult(client.openFile(PATH));
