@@ -58,6 +58,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.setContext(context);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
+        // Without a leader it repeats the warning for each failed pre-vote at every election timeout.
+        appender.addFilter(new RepeatedWarningFilter("com.alipay.sofa.jraft.core.NodeImpl"));
         appender.start();
         return appender;
     }

@@ -110,6 +110,8 @@ class AdminCommandTest {
         List<LocalNode> servers = cluster.nodes().getMetadataServers();
         LocalNode restartedServer = servers.getFirst();
         LocalCluster.killNodes(servers.subList(0, 2));
+        int earlierLineCount = Files.readAllLines(restartedServer.getLogFile()).size();
+        long restartNanos = System.nanoTime();
         cluster.nodes().startNode(restartedServer);
         waitUntil(
                 "the last server has stepped down",
@@ -130,6 +132,13 @@ class AdminCommandTest {
         assertThat(cluster.verifyFile("/file", CONTENT)).isEqualTo(1000);
 
         LocalCluster.killNodes(servers);
+        int minuteCount =
+                1 + (int) Duration.ofNanos(System.nanoTime() - restartNanos).toMinutes();
+        List<String> logLines = Files.readAllLines(restartedServer.getLogFile());
+        assertThat(logLines.subList(earlierLineCount, logLines.size()))
+                .filteredOn(line -> line.contains("the vote gate forbids this candidacy"))
+                .as("one warning per peer and minute")
+                .hasSizeBetween(1, 2 * minuteCount);
         runAdmin("status").assertFailure("no metadata server answered", restartedServer.getAddress());
     }
 
