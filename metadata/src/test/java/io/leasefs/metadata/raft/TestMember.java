@@ -23,7 +23,6 @@ import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -274,7 +273,15 @@ final class TestMember implements StorageDevice {
                     try {
                         request = MemberMessages.decodeMessage((MemberMessage) message);
                         boolean isDropped = dropsRequest.test(peer, request);
-                        super.sendMessage(isDropped ? method.parseRequest(InputStream.nullInputStream()) : message);
+                        // Without the boot id the peer would take the request for a restart of this member.
+                        var emptyMessage = MemberMessage.newBuilder()
+                                .setBootId(((MemberMessage) message).getBootId())
+                                .build();
+                        super.sendMessage(
+                                isDropped
+                                        ? method.parseRequest(
+                                                emptyMessage.toByteString().newInput())
+                                        : message);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
