@@ -236,7 +236,7 @@ final class TestMember implements StorageDevice {
         return usableBytes;
     }
 
-    /** Expires every call while either end is isolated, and empties each dropped request. */
+    /** Expires every call while either end is isolated, and ends the call of a dropped request without a message. */
     private final class PartitionedChannel extends ManagedChannel {
         private final ManagedChannel channel;
         private final TestMember peer;
@@ -272,16 +272,9 @@ final class TestMember implements StorageDevice {
                 public void sendMessage(Q message) {
                     try {
                         request = MemberMessages.decodeMessage((MemberMessage) message);
-                        boolean isDropped = dropsRequest.test(peer, request);
-                        // Without the boot id the peer would take the request for a restart of this member.
-                        var emptyMessage = MemberMessage.newBuilder()
-                                .setBootId(((MemberMessage) message).getBootId())
-                                .build();
-                        super.sendMessage(
-                                isDropped
-                                        ? method.parseRequest(
-                                                emptyMessage.toByteString().newInput())
-                                        : message);
+                        if (!dropsRequest.test(peer, request)) {
+                            super.sendMessage(message);
+                        }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
