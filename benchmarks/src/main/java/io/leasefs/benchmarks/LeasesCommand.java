@@ -98,10 +98,14 @@ final class LeasesCommand extends BenchmarkCommand {
         @Override
         protected void runCommand() throws IOException, InterruptedException {
             var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-            new ObjectMapper()
-                    .readValue(input.readLine(), WriterProcess.class)
-                    .startSessions(new LeaseFsStore(loadClientConfig()));
-            input.readAllLines();
+            WriterProcess writers = new ObjectMapper().readValue(input.readLine(), WriterProcess.class);
+            // This process gets no signal from the parent's terminal, so it ends with its stdin, even while it starts.
+            Thread exitThread = Thread.ofPlatform().daemon().start(() -> {
+                input.lines().forEach(_ -> {});
+                System.exit(0);
+            });
+            writers.startSessions(new LeaseFsStore(loadClientConfig()));
+            exitThread.join();
         }
     }
 

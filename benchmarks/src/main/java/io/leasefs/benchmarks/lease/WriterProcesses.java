@@ -40,11 +40,13 @@ public final class WriterProcesses implements AutoCloseable {
             String share = new ObjectMapper()
                     .writeValueAsString(
                             new WriterProcess(workload, tableFile.toString(), index, processCount, extraTokens));
-            processes.add(
-                    Launcher.createProcessBuilder("bench", "lease-writers", "--config", clientConfigFile.toString())
-                            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                            .redirectError(ProcessBuilder.Redirect.INHERIT)
-                            .start());
+            ProcessBuilder builder = Launcher.createProcessBuilder(
+                            "bench", "lease-writers", "--config", clientConfigFile.toString())
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT);
+            // Linux divides CPU time among sessions, and each server has its own. Writers that shared one would starve.
+            builder.command().addFirst("setsid");
+            processes.add(builder.start());
             processes
                     .getLast()
                     .outputWriter(StandardCharsets.UTF_8)
