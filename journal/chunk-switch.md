@@ -113,3 +113,28 @@ replacements returned. [many-machines.md](many-machines.md) says why.
 
 With that, `dense-stall:3150` gave 259 ms. It was not run before the change, so the change's own gain on real processes is
 not known. It cannot help the first writers; in the simulator the fourth one switches before the timeout.
+
+## The burst of switches delayed its own detection
+
+A temporary trace recorded the events of every flush above 230 ms in `dense-faults:3150`. It showed two faults in the writer.
+
+- The first few hundred switches raised the mean wait from 15 to 40 ms or more. A writer probes after four times the mean, so
+  the next thousand waited up to 290 ms before they looked at a server that had hundreds of points. A pipeline with a
+  repeatedly late member is now probed at the first tick. Failed servers are excluded from that rule, because only expiry
+  clears them, and under overload a healthy server may have failed one stream.
+- In the burst, healthy servers collect a point or three. That abandoned creations on them after 30 ms, up to twice per
+  writer. Now only a main suspect ends an attempt.
+
+Leaving such a pipeline before sending anything was rejected on paper: once no writer uses a server, no response can clear
+a false suspicion.
+
+Both changes together, one run each on the busy L, with the trace:
+
+| | Flushes above 230 ms | p99 | Paused | Cut off | Disk stalled | Chunks per feed |
+|---|---|---|---|---|---|---|
+| before | 3,343 | 255 | 368 | 397 | 406 | 10.2 |
+| after | 273 | 150 | 271 | 343 | 270 | 9.7 |
+
+`overload:500` still issued no extra chunk. What remains is the first wave: a probe at 80 ms, 100 ms of silence, the next
+tick, and then a few hundred switches at once. In an inline roll-over, a server that has just restarted also gets a
+replica of nearly every new chunk, because its load is the lowest, and its cold code delays those creations.

@@ -61,3 +61,9 @@ never parks.
 
 A C program showed the effect of huge pages alone on L: six writers of synced 4 MiB blocks reached 2.5 and 3.3 GB/s with
 them and 2.0 without, at 220 instead of 430 µs of CPU per write. On Q the device's rate hardly changed.
+
+## What remains at 4,000 feeds
+
+A 60 s run on the busy L cost 0.55 ms per flush, with the compilers still at work in its first 20 s. In its quietest
+10 s the chunk servers' loops took 0.29 ms, their disk threads 0.09, and the nearly idle metadata servers 0.04. The kernel had
+43% of the chunk servers' samples, mostly in TCP and wake-ups. No function outside the scheduler had more than 3%.

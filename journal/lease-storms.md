@@ -76,6 +76,21 @@ While all servers are paused, attempts on the followers still overflow their acc
 first works through up to 4,096 abandoned sockets. With the writers on [machines of their own](many-machines.md), a 20 s
 pause of all metadata servers gave a worst wait of 446 ms, against 259 ms without a fault.
 
+### The rest is the run queue
+
+The worst wait per second was sampled beside each thread's `schedstat`, with 9,000 writers, TLS, and pauses of 10 and 12 s.
+While all metadata servers were paused, waits were no longer than without a fault. They rose only while clients reconnected,
+which takes about five more of the 16 cores, of which 12 are busy anyway. The writers' flush threads then spent three
+times as long in the run queue as on a core.
+
+Part of that was the benchmark's fault. Linux divides CPU time among sessions. Each server had its own, and the six
+writer processes shared one. Now each has its own too. One run each, in ms:
+
+| Writer processes | No fault | Reconnecting to a new leader | All servers paused | Reconnecting after that |
+|---|---|---|---|---|
+| one session | 202 | 509 | 150 | 565 |
+| a session each | 124 | 221 | 86 | 181 |
+
 ## A failover in the middle of the recovery
 
 The sessions of writers that die together expire over about 2 s. A leader that is killed in that interval has logged only

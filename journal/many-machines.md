@@ -151,14 +151,32 @@ servers per core instead of 6, with half of the bytes and chunk size, and a part
 comparison with runs B and C. [docs/performance.md](../docs/performance.md#many-machines) has its figures. The wait
 during repair fell from 11 s to 569 ms; the shares of the repair window and of the successors in that are unknown.
 
-- **Not fixed: the partition.** Its start cost 1,065 ms, as before, and its end 1,483 ms. The partition ended just as the
+- **The partition.** Its start cost 1,065 ms, as before, and its end 1,483 ms. The partition ended just as the
   10 s timeout closed the report connections to the old leader, so about 2,400 servers connected to it again, and the
-  machines were reconnected over 1.6 s. The cause was not isolated.
+  machines were reconnected over 1.6 s. See [below](#a-reserve-that-answers-late).
 - One machine, whose tunnels had been reported as faulty before the run, did not reach the old leader again until the
   next change of the network. That server had been elected again meanwhile, and declared the machine's 31 servers dead
   after 15 s. They returned, after 146 copies.
 - The throughput phase followed on the same machines. The machine time ended between its reads and its writes, so
   writes were measured later on machines of one core.
+
+### A reserve that answers late
+
+The partition was repeated in simulated time: 70 servers in ten domains, 180 clients with one feed each, and the leader
+and one domain cut off for 10 s. Worst waits of 30 seeds, in ms:
+
+| One-way latency | Before | After |
+|---|---|---|
+| 1 to 6 ms | 249 to 258 | the same |
+| 1 to 12 ms | 366 to 397, and **779 and 1,045** | 366 to 406 |
+
+A writer probes a reserve before it switches, and suspects a member that has not answered after 50 ms. The answer that came a
+moment later did not clear that. The healthy reserve then looked no better than the silent pipeline, so the writer waited
+for a new chunk, and so for the election, or for the stall timeout of 1 s. The answer now clears a suspicion that only the
+probe had caused.
+
+That fits the 1,065 ms, but the large cluster was not run again. The simulation showed nothing at the partition's end. It has
+neither CPU time nor TCP's retransmission back-off, so the 1,483 ms remain unexplained.
 
 ## 1,000 machines: mostly lost
 

@@ -109,6 +109,18 @@ Feeds of 32 KiB/s for 60 s on Q, one run each. HDFS builds a backlog while its J
 - The servers' resident memory in `faults:500` is three times the baseline's. It includes mapped files; no cause was isolated.
 - The baseline's generator was patched to close its files after the measured time, as later ones do.
 
+### Answers
+
+- **`small:4000`.** In 12 s of a run on L the chunk servers wrote 1.008 bytes per payload byte and replica, and the device at
+  most 1.034. They read 8 KiB, so neither the defragmenter nor compaction ran. The p99 was 30 ms through 30 GB, without a slow
+  second of the device. So the servers add no writes that could fill Q's cache sooner. The run was not repeated on Q.
+- **Memory.** It was not mapped files, which are 25 MiB per process. Until the first repair the nine servers hold 3.1 GiB.
+  When a server returns, replicas are deleted and compaction runs at the disk's speed. It allocated a heap buffer per read
+  and grew another per written run, and ZGC, which collects every 3 s, let the heaps of two servers grow from 130 MiB to their
+  maximum of 1.4 GiB. Peak MiB in `faults:500`, one run each: 7,101 before; 6,228 with the read buffer reused; 5,372 with the
+  run buffer presized and reused too. One buffer per moved replica is still garbage. `SoftMaxHeapSize` was not tried: a
+  server whose live heap exceeded it would collect without a pause.
+
 ## Machine Q, a04ecd7
 
 The figures before huge pages, coalesced wake-ups, overlapping chunks and the queue of closes.
