@@ -41,6 +41,42 @@ until after its end. fio that deletes every 256 MiB reaches 1,676 MB/s, against 
 a file, and `sendfile` relies on bytes never changing; a stale page would mark a good replica as damaged. Hard disks have
 no discards.
 
+## The limit over 60 s
+
+The target was first taken from the 2.2 GB/s of a short run. No program appends that fast here for 60 s. With six writers
+of synced 4 MiB blocks on L:
+
+| The writers | MB/s | 80% of a third |
+|---|---|---|
+| append, for the first 21 to 28 GB | 2,200 | 590 |
+| append for 60 s; computed from that and 200 to 700 MB/s afterwards | 520 to 1,020 | 140 to 270 |
+| append and delete for 60 s, as the benchmark does (fio, now in `measure-disk`) | 1,692 | 451 |
+| the same in a C program that keeps 6 GiB, for 8 and 20 s | 1,323, 1,556 | 353, 415 |
+| the same with `fallocate` / with 1 MiB blocks, directly after the 1,323 | 1,318 / 1,029 | |
+| overwrite 6 GiB, which fits in the host's cache, for 3 s | 2,880 | 768 |
+
+The limit drifts, so each LeaseFS run is compared with the deleting run next to it:
+
+| Streams | Seconds | MB/s | Limit | Share of a third | Device busy | Conditions |
+|---|---|---|---|---|---|---|
+| 16 | 60 | 533 | 1,692 | 95% | 99% | |
+| 16 | 20 | 419 | 1,323 | 95% | 98% | |
+| 1 | 102 | 430 | 1,556 | 83% | 95% | 20 s of warm-up; deferred seals half of the time |
+| 1 | 20 | 345 | 1,323 | 78% | 88% | 4 s of warm-up |
+| 1 | 60 | 148 | 1,025 | 43% | 85% | the host stole a third of the CPU time just before it |
+
+The device is busy nearly all the time, so only less device work per byte could gain much. No product change came of this:
+
+- **Deferred seals.** One stream of 8 MiB chunks costs about 3.5 syncs per replica. Letting indexes, seals and deletions wait up
+  to 50 ms for a batch with packets saved a tenth of them. Switched every 10 s within one run, the device wrote
+  1,217, 1,341, 1,265, 1,280 and 1,415 MB/s with it, and 1,188, 1,185, 1,563, 1,216 and 1,356 without. The means are equal.
+- **Recycling** was rejected again, for a second reason. A torn batch can keep its table and lose its payload. In a new
+  file that payload reads as zeros, but in a recycled one as old packets with valid checksums, perhaps of the same file.
+
+In the last run the device also read 60 MB/s, and wrote 13% more than three replicas. Deletions were 7 s apart, so
+compaction probably ran between them and moved replicas that were about to be deleted. That was not confirmed. The other
+runs read at most 2 MB/s.
+
 ## Would retention raise the number of feeds?
 
 The device slows down after the same amount whatever the rate: on L after 25 GB at 1.8 GB/s, and after 24 GB at 0.94 GB/s.

@@ -207,8 +207,9 @@ median in GB/s, with the quartiles. The other 16 cores ran tests, and the first 
 
 - **The servers still paced.** A profile showed `tcp_pace_kick` on sockets that had Reno. They were accepted with BBR and
   switched afterwards, which leaves pacing on. The listening socket now has Reno if its address is loopback. The timers
-  were about an eighth of the read loops' samples, and are gone. The one timing of this change alone was disturbed, and
-  showed no gain. Like Reno itself, it does nothing between machines.
+  were about an eighth of the read loops' samples, and are gone. A third series switched between two clusters: 18.9 against
+  20.8 GB/s with the old client, and 21.8 against 23.9 with the new one. An earlier one, disturbed by tests on the same cores
+  and with the new cluster still compiling, gave 12.5 against 11.2. Like Reno itself, it does nothing between machines.
 - **Read-ahead shrinks only on a private loop.** With 2 MiB, one stream on the shared loops fell from 3.5 to 2.0 GB/s.
   The signal is a recent response below 1 ms, not the mean latency, which grows with the read-ahead itself. An expiry of
   100 ms instead of 20 gained nothing.
@@ -220,6 +221,16 @@ median in GB/s, with the quartiles. The other 16 cores ran tests, and the first 
 - **Large folios** would bring the ratio to 1.97. They were made from outside, with `MADV_COLLAPSE` on Linux 7.3. That took
   5.6 ms of CPU per 2 MiB and saves 0.18 ms per read of it, so it pays after 30 reads. It also needs all of an aligned
   2 MiB in memory, which in a log of interleaved recordings is mostly other files. Only the benchmark would gain.
+
+`bench streams --modes read --streams 16`, in GB/s, with `0b2c249` before and `70ca984` after:
+
+| | Before | After | HDFS |
+|---|---|---|---|
+| new LeaseFS clusters, 10 s of warm-up and 40 s; the order was after, HDFS, before | 21.4 | **19.0** | 14.7 |
+| the same clusters when warm, alternately, 9 s and 5 s; HDFS ran last | 19.5, 19.6, 23.6 | 22.1, 23.9, 29.9 | 16.4 |
+
+The bold run is unexplained. It began as soon as both clusters had started, and the other cores' load varies; the second
+row shows such drift. Against the HDFS run next to it, the best ratio is 1.83, so twice HDFS is still missed.
 
 A profile at 20 GB/s afterwards, with `TCP_CORK`:
 
