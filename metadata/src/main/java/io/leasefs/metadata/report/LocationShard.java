@@ -17,9 +17,6 @@ final class LocationShard {
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final @Nullable FileLocations[] EMPTY_PAGE = new FileLocations[PAGE_SIZE];
 
-    /** Guards no state. It keeps two {@link SliceMerger}s from taking each other's cache lines, and precedes the monitor. */
-    final Object mergeLock = new Object();
-
     private final Long2ObjectOpenHashMap<@Nullable FileLocations[]> pages =
             new Long2ObjectOpenHashMap<>(0, Hash.VERY_FAST_LOAD_FACTOR);
 

@@ -113,10 +113,6 @@ final class LocationTable {
         return shards[(int) (HashCommon.murmurHash3(fileId >>> SHARD_RUN_SHIFT) & (SHARD_COUNT - 1))];
     }
 
-    static boolean isSameShardRun(long fileId, long otherFileId) {
-        return (fileId ^ otherFileId) >>> SHARD_RUN_SHIFT == 0;
-    }
-
     long[] getSlotOwners() {
         return slotOwners.get();
     }

@@ -2,145 +2,97 @@ package io.leasefs.metadata.report;
 
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
-import io.leasefs.protocol.wire.ReplicaReport;
-import io.leasefs.protocol.wire.ReplicaState;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records the slices of several servers in a {@link LocationTable}, in one pass in file id order.
  *
  * <p>One server's replicas lie several memory pages apart in the table, so a slice by itself costs a TLB miss and two
- * cache misses per replica. A shard run that many slices cover is therefore loaded sequentially first. Otherwise a short
- * loop loads only the reported words, so that their misses overlap.
+ * cache misses per replica. The replicas of each shard run are therefore partitioned by the table's pages first. A
+ * page fits in the first-level cache, and is loaded once for all slices.
  */
 final class SliceMerger {
-    private static final int MAX_REPLICAS_PER_LOCK = 256;
-    private static final int PAGES_PER_RUN = 1 << (LocationTable.SHARD_RUN_SHIFT - LocationShard.PAGE_SHIFT);
+    /** Bounds the buckets, and the time for which a shard's monitor is held. */
+    private static final int MAX_REPLICAS_PER_SLICE_AND_STEP = 256;
 
-    private static final int MIN_SLICES_FOR_RUN_PREFETCH = 64;
-    private static final int MAX_PREFETCHED_CHUNKS_PER_FILE = 128;
+    private static final int PAGES_PER_RUN = 1 << (LocationTable.SHARD_RUN_SHIFT - LocationShard.PAGE_SHIFT);
+    private static final long NO_RUN = Long.MAX_VALUE;
 
     private final LocationTable table;
-    private final long[] fileIds = new long[MAX_REPLICAS_PER_LOCK];
-    private final int[] chunkIndexes = new int[MAX_REPLICAS_PER_LOCK];
-    private final long[] versions = new long[MAX_REPLICAS_PER_LOCK];
+    private final SliceCursor[] slices;
+    private final int[] slots;
 
-    /** The pages of the current run. A page that was replaced since is empty, so its replicas become unmatched. */
-    private final @Nullable FileLocations[][] pages = new FileLocations[PAGES_PER_RUN][];
+    /** The shard run of each slice's current replica, or {@link #NO_RUN} for a finished slice. */
+    private final long[] runNumbers;
 
-    /** Never read. The store keeps the compiler from removing the loads that fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadSink;
+    private final PageBucket[] buckets = new PageBucket[PAGES_PER_RUN];
 
-    SliceMerger(LocationTable table) {
+    private SliceMerger(LocationTable table, SliceCursor[] slices) {
         this.table = table;
+        this.slices = slices;
+        slots = Arrays.stream(slices).mapToInt(slice -> slice.slot).toArray();
+        runNumbers = Arrays.stream(slices)
+                .mapToLong(slice -> getRunNumber(slice.reader))
+                .toArray();
+        Arrays.setAll(buckets, _ -> new PageBucket());
     }
 
     /** Records the replicas of each slice, up to its first malformed one. */
-    void applySlices(List<SliceCursor> slices) {
-        var unfinishedSlices = new PriorityQueue<SliceCursor>(
-                (left, right) -> Long.compare(left.reader.getFileId(), right.reader.getFileId()));
-        slices.stream().filter(slice -> !slice.isEmpty).forEach(unfinishedSlices::add);
-        List<SliceCursor> runSlices = new ArrayList<>();
-        while (!unfinishedSlices.isEmpty()) {
-            long fileId = unfinishedSlices.element().reader.getFileId();
-            while (!unfinishedSlices.isEmpty()
-                    && LocationTable.isSameShardRun(
-                            fileId, unfinishedSlices.element().reader.getFileId())) {
-                runSlices.add(unfinishedSlices.remove());
-            }
-            LocationShard shard = table.getShard(fileId);
-            boolean prefetchesRun = runSlices.size() >= MIN_SLICES_FOR_RUN_PREFETCH;
-            synchronized (shard.mergeLock) {
-                loadPages(shard, fileId, prefetchesRun);
-                for (SliceCursor slice : runSlices) {
-                    if (applyRun(slice, shard, prefetchesRun) && !slice.isAborted()) {
-                        unfinishedSlices.add(slice);
-                    }
-                }
-            }
-            runSlices.clear();
+    static void applySlices(LocationTable table, List<SliceCursor> slices) {
+        var merger = new SliceMerger(
+                table, slices.stream().filter(slice -> !slice.isEmpty).toArray(SliceCursor[]::new));
+        long runNumber = 0;
+        while (runNumber != NO_RUN) {
+            long nextRunNumber = merger.fillBuckets(runNumber);
+            merger.recordBuckets(runNumber << LocationTable.SHARD_RUN_SHIFT);
+            runNumber = nextRunNumber;
         }
     }
 
-    /** Records the current replica and the following ones of its shard run. Returns whether the slice has more. */
-    private boolean applyRun(SliceCursor slice, LocationShard shard, boolean isRunPrefetched) {
-        SliceReader reader = slice.reader;
-        int length = 0;
-        boolean hasReplica;
+    /** Returns the lowest run with replicas that are not in the buckets yet. */
+    private long fillBuckets(long runNumber) {
+        long nextRunNumber = NO_RUN;
+        for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
+            if (runNumbers[sliceIndex] == runNumber) {
+                runNumbers[sliceIndex] = slices[sliceIndex].isAborted() ? NO_RUN : decodeRun(sliceIndex, runNumber);
+            }
+            nextRunNumber = Math.min(nextRunNumber, runNumbers[sliceIndex]);
+        }
+        return nextRunNumber;
+    }
+
+    /** Moves a slice's current replica and following ones of its run to the buckets. Returns the run of the next one. */
+    private long decodeRun(int sliceIndex, long runNumber) {
+        SliceReader reader = slices[sliceIndex].reader;
+        long digest = 0;
+        int replicaCount = 0;
+        long nextRunNumber;
         do {
-            fileIds[length] = reader.getFileId();
-            chunkIndexes[length] = reader.getChunkIndex();
-            versions[length] = reader.getVersion();
-            length++;
-            hasReplica = reader.readReplica();
-        } while (hasReplica
-                && length < MAX_REPLICAS_PER_LOCK
-                && LocationTable.isSameShardRun(fileIds[0], reader.getFileId()));
-        synchronized (shard) {
-            if (!isRunPrefetched) {
-                prefetchWords(length);
-            }
-            addReplicas(slice, length);
-        }
-        return hasReplica;
+            long fileId = reader.getFileId();
+            digest ^= ChunkId.computeDigest(fileId, reader.getChunkIndex());
+            buckets[(int) (fileId >>> LocationShard.PAGE_SHIFT) & (PAGES_PER_RUN - 1)].addReplica(
+                    sliceIndex, fileId, reader.getChunkIndex(), reader.getVersion());
+            nextRunNumber = reader.readReplica() ? getRunNumber(reader) : NO_RUN;
+        } while (nextRunNumber == runNumber && ++replicaCount < MAX_REPLICAS_PER_SLICE_AND_STEP);
+        slices[sliceIndex].digestChange ^= digest;
+        return nextRunNumber;
     }
 
-    private void loadPages(LocationShard shard, long fileId, boolean prefetchesRun) {
-        long firstPageNumber = (fileId >>> LocationTable.SHARD_RUN_SHIFT) * PAGES_PER_RUN;
-        synchronized (shard) {
-            for (int pageIndex = 0; pageIndex < PAGES_PER_RUN; pageIndex++) {
-                pages[pageIndex] = shard.findPage((firstPageNumber + pageIndex) << LocationShard.PAGE_SHIFT);
-                if (prefetchesRun) {
-                    // The first pass loads the array headers, on which the loop bounds of the second depend.
-                    prefetchPage(pages[pageIndex], 1);
-                    prefetchPage(pages[pageIndex], MAX_PREFETCHED_CHUNKS_PER_FILE);
+    private void recordBuckets(long firstFileId) {
+        LocationShard shard = table.getShard(firstFileId);
+        for (int pageIndex = 0; pageIndex < PAGES_PER_RUN; pageIndex++) {
+            if (!buckets[pageIndex].isEmpty()) {
+                long fileId = firstFileId + ((long) pageIndex << LocationShard.PAGE_SHIFT);
+                synchronized (shard) {
+                    buckets[pageIndex].recordReplicas(
+                            shard.findPage(fileId), fileId, slices, slots, table.getSlotOwners());
                 }
             }
         }
     }
 
-    private void prefetchPage(@Nullable FileLocations[] page, int chunkLimit) {
-        for (FileLocations locations : page) {
-            loadSink += locations == null ? 0 : locations.prefetchWords(chunkLimit);
-        }
-    }
-
-    private @Nullable FileLocations findFile(long fileId) {
-        return LocationShard.findFile(pages[(int) (fileId >>> LocationShard.PAGE_SHIFT) & (PAGES_PER_RUN - 1)], fileId);
-    }
-
-    private void prefetchWords(int length) {
-        long loadedWords = 0;
-        for (int index = 0; index < length; index++) {
-            FileLocations locations = findFile(fileIds[index]);
-            loadedWords += locations == null ? 0 : locations.getWord(chunkIndexes[index]);
-        }
-        loadSink = loadedWords;
-    }
-
-    private void addReplicas(SliceCursor slice, int length) {
-        long[] slotOwners = table.getSlotOwners();
-        for (int index = 0; index < length; index++) {
-            FileLocations locations = findFile(fileIds[index]);
-            int chunkIndex = chunkIndexes[index];
-            if (locations == null || !locations.matchesReplica(chunkIndex, versions[index])) {
-                slice.unmatchedReplicas.add(createSealedReport(index));
-            } else if (locations.addReplica(chunkIndex, slice.slot, slotOwners)) {
-                slice.digestChange ^= ChunkId.computeDigest(fileIds[index], chunkIndex);
-            }
-        }
-    }
-
-    private ReplicaReport createSealedReport(int index) {
-        return ReplicaReport.newBuilder()
-                .setFileId(fileIds[index])
-                .setChunkIndex(chunkIndexes[index])
-                .setState(ReplicaState.SEALED)
-                .setVersion(versions[index])
-                .build();
+    private static long getRunNumber(SliceReader reader) {
+        return reader.getFileId() >>> LocationTable.SHARD_RUN_SHIFT;
     }
 }

@@ -88,7 +88,7 @@ final class SliceQueue {
     }
 
     private List<Runnable> applyBatch(List<QueuedSlice> batch) {
-        new SliceMerger(locations).applySlices(Lists.transform(batch, QueuedSlice::cursor));
+        SliceMerger.applySlices(locations, Lists.transform(batch, QueuedSlice::cursor));
         return Lists.transform(batch, QueuedSlice::callback);
     }
 }

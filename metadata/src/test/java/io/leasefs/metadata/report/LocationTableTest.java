@@ -149,7 +149,7 @@ class LocationTableTest {
                 .mapToObj(index -> createCursor(writers.get(index).buildSlice(true), index + 1))
                 .toList();
 
-        new SliceMerger(table).applySlices(cursors);
+        SliceMerger.applySlices(table, cursors);
 
         expectedSlots.forEach(
                 (chunkId, slots) -> assertThat(listSlots(chunkId)).containsExactlyInAnyOrderElementsOf(slots));
@@ -182,7 +182,7 @@ class LocationTableTest {
 
     private SliceCursor applySlice(SealedSlice slice, int slot) {
         var cursor = createCursor(slice, slot);
-        new SliceMerger(table).applySlices(List.of(cursor));
+        SliceMerger.applySlices(table, List.of(cursor));
         return cursor;
     }
 
