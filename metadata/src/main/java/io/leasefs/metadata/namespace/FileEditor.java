@@ -55,7 +55,7 @@ public final class FileEditor {
     }
 
     LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis) throws LeaseFsException {
-        namespace.checkCreatable(FilePath.parse(request.getPath()), request);
+        Namespace.Target target = namespace.findFileTarget(request);
         var lease = new Lease(sessionId, ImmutableList.of(), request.getPublishOnClose() ? request : null);
         var file = new FileInode(
                 idAllocator.allocateInodeId(),
@@ -71,7 +71,7 @@ public final class FileEditor {
         if (request.getPublishOnClose()) {
             namespace.putFile(file);
         } else {
-            namespace.linkFile(file, request, timeMillis);
+            namespace.linkFile(file, target, timeMillis);
         }
         return createGrant(file);
     }
@@ -153,7 +153,7 @@ public final class FileEditor {
             return;
         }
         try {
-            namespace.linkFile(closedFile, publication, timeMillis);
+            namespace.linkFile(closedFile, namespace.findFileTarget(publication), timeMillis);
         } catch (LeaseFsException error) {
             namespace.removeFile(file);
             throw error;
@@ -206,10 +206,10 @@ public final class FileEditor {
             try {
                 namespace.linkFile(
                         file,
-                        CreateFile.newBuilder()
+                        namespace.findFileTarget(CreateFile.newBuilder()
                                 .setPath(path)
                                 .setCreateParents(true)
-                                .build(),
+                                .build()),
                         timeMillis);
             } catch (LeaseFsException _) {
                 namespace.removeFile(file);

@@ -39,6 +39,14 @@ public final class Namespace {
     private long fileCount;
     private long expiryClockMillis;
 
+    /**
+     * A path that is about to be created, so that an edit resolves it once. It is valid until the tree changes.
+     *
+     * @param parentId {@link Inode#NO_PARENT_ID} if the parent does not exist
+     * @param inode null if the path is free
+     */
+    record Target(FilePath path, long parentId, @Nullable Inode inode) {}
+
     Namespace(IdAllocator idAllocator, StateListener listener, Supplier<TrashEditor> trashEditor) {
         this.trashEditor = trashEditor;
         this.idAllocator = idAllocator;
@@ -147,7 +155,7 @@ public final class Namespace {
     }
 
     void makeDirectory(FilePath path, boolean createParents, long timeMillis) throws LeaseFsException {
-        Inode existing = findTarget(path, createParents);
+        Inode existing = findTarget(path, createParents).inode();
         if (existing == null) {
             createDirectories(path, timeMillis);
         } else if (!createParents || existing instanceof FileInode) {
@@ -155,27 +163,26 @@ public final class Namespace {
         }
     }
 
-    /** Checks that {@link #linkFile} would succeed now, and returns the file that it would overwrite. */
-    @Nullable
-    FileInode checkCreatable(FilePath path, CreateFile request) throws LeaseFsException {
-        Inode existing = findTarget(path, request.getCreateParents());
-        if (existing != null && !request.getOverwrite()) {
+    /** Checks that a file can be created at the path of {@code request}. */
+    Target findFileTarget(CreateFile request) throws LeaseFsException {
+        FilePath path = FilePath.parse(request.getPath());
+        Target target = findTarget(path, request.getCreateParents());
+        if (target.inode() != null && !request.getOverwrite()) {
             throw createAlreadyExists(path);
         }
-        if (existing instanceof DirectoryInode) {
+        if (target.inode() instanceof DirectoryInode) {
             throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
         }
-        return (FileInode) existing;
+        return target;
     }
 
-    /** Stores {@code file}, which has no parent, under the path of {@code request}. */
-    void linkFile(FileInode file, CreateFile request, long timeMillis) throws LeaseFsException {
-        FilePath path = FilePath.parse(request.getPath());
-        FileInode overwrittenFile = checkCreatable(path, request);
-        if (overwrittenFile != null) {
-            moveToTrash(overwrittenFile, path.toString(), DeletionCause.OVERWRITTEN, timeMillis);
+    /** Stores {@code file}, which has no parent, at a result of {@link #findFileTarget}. */
+    void linkFile(FileInode file, Target target, long timeMillis) {
+        FilePath path = target.path();
+        if (target.inode() != null) {
+            moveToTrash(target.inode(), path.toString(), DeletionCause.OVERWRITTEN, timeMillis);
         }
-        long parentId = createDirectories(getParentPath(path), timeMillis);
+        long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), file.id(), timeMillis);
         putFile(file.withLink(parentId, path.getName()));
     }
@@ -206,20 +213,20 @@ public final class Namespace {
         if (source instanceof DirectoryInode && targetPath.startsWith(sourcePath)) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "cannot move %s into itself, %s", sourcePath, targetPath);
         }
-        Inode target = findTarget(targetPath, false);
-        if (target != null) {
+        Target target = findTarget(targetPath, false);
+        if (target.inode() != null) {
             if (!overwrite) {
                 throw createAlreadyExists(targetPath);
             }
-            if (source instanceof FileInode && target instanceof DirectoryInode) {
+            if (source instanceof FileInode && target.inode() instanceof DirectoryInode) {
                 throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", targetPath);
             }
-            if (source instanceof DirectoryInode && target instanceof FileInode) {
+            if (source instanceof DirectoryInode && target.inode() instanceof FileInode) {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
             }
             deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
         }
-        long parentId = resolvePath(getParentPath(targetPath)).id();
+        long parentId = target.parentId();
         removeChild(source.parentId(), sourcePath.getName(), timeMillis);
         addChild(parentId, targetPath.getName(), source.id(), timeMillis);
         inodes.putInode(source.withLink(parentId, targetPath.getName()));
@@ -257,10 +264,11 @@ public final class Namespace {
 
     /** Gives the content of a trash entry a path that must be free, and creates missing parents. */
     void linkInode(Inode content, FilePath path, long timeMillis) throws LeaseFsException {
-        if (findTarget(path, true) != null) {
+        Target target = findTarget(path, true);
+        if (target.inode() != null) {
             throw createAlreadyExists(path);
         }
-        long parentId = createDirectories(getParentPath(path), timeMillis);
+        long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), content.id(), timeMillis);
         inodes.putInode(content.withLink(parentId, path.getName()));
     }
@@ -318,23 +326,31 @@ public final class Namespace {
         }
     }
 
-    /** Returns the inode at a path that is about to be created, or null if the path is free. */
-    private @Nullable Inode findTarget(FilePath path, boolean mayLackParents) throws LeaseFsException {
+    private Target findTarget(FilePath path, boolean mayLackParents) throws LeaseFsException {
+        long parentId = Inode.NO_PARENT_ID;
         Inode inode = getInode(Inode.ROOT_ID);
         int nameCount = path.names().size();
         for (int depth = 0; depth < nameCount; depth++) {
             if (!(inode instanceof DirectoryInode directory)) {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", path.getPrefix(depth));
             }
+            parentId = directory.id();
             inode = findChild(directory, path.names().get(depth));
-            if (inode == null) {
-                if (depth + 1 < nameCount && !mayLackParents) {
+            if (inode == null && depth + 1 < nameCount) {
+                if (!mayLackParents) {
                     throw LeaseFsException.create(NOT_FOUND, "directory %s does not exist", path.getPrefix(depth + 1));
                 }
-                return null;
+                return new Target(path, Inode.NO_PARENT_ID, null);
             }
         }
-        return inode;
+        return new Target(path, parentId, inode);
+    }
+
+    /** Creates the missing ancestors of {@code target}, and returns the id of its parent. */
+    private long createParents(Target target, long timeMillis) {
+        return target.parentId() != Inode.NO_PARENT_ID
+                ? target.parentId()
+                : createDirectories(getParentPath(target.path()), timeMillis);
     }
 
     /** Creates the missing directories of a path that has no file among its components, and returns the last id. */
@@ -361,8 +377,11 @@ public final class Namespace {
     }
 
     private DirectoryInode touchDirectory(long id, long timeMillis) {
-        DirectoryInode directory = getDirectory(id).withModificationTime(timeMillis);
-        inodes.putInode(directory);
+        DirectoryInode directory = getDirectory(id);
+        if (directory.modificationTimeMillis() != timeMillis) {
+            directory = directory.withModificationTime(timeMillis);
+            inodes.putInode(directory);
+        }
         return directory;
     }
 
