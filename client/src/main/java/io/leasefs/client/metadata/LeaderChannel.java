@@ -251,7 +251,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         long nowNanos = clock.getElapsedNanos();
         long waitNanos = nowNanos - call.startNanos;
         long pingIntervalNanos = call.isRenewal()
-                ? RENEWAL_PROBE_DELAY_NANOS
+                ? Math.max(RENEWAL_PROBE_DELAY_NANOS, Math.min(waitNanos, renewalIntervalNanos) / 2)
                 : Longs.constrainToRange(waitNanos / 8, TICK_NANOS, MAX_PROBE_INTERVAL_NANOS);
         if (leader != null && shouldProbeOnlyLeader(leader, call, nowNanos)) {
             leader.sendPing(++lastCallId, pingIntervalNanos);

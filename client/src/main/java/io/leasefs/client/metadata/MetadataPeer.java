@@ -101,7 +101,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         long silenceNanos = nowNanos - silenceStartNanos;
         Duration timeout =
                 connection != null && connection.detectsUnreachableHost() ? REACHABLE_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
-        long intervalNanos = isFollower ? FOLLOWER_PING_INTERVAL_NANOS : minIntervalNanos;
+        long intervalNanos = Math.max(minIntervalNanos, isFollower ? FOLLOWER_PING_INTERVAL_NANOS : 0);
         if (pingCallId != 0) {
             intervalNanos = Longs.constrainToRange(silenceNanos / 2, MIN_PING_REPEAT_NANOS, MAX_PING_REPEAT_NANOS);
         }

@@ -7,6 +7,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.NettySslContextChannelCredentials;
@@ -196,6 +197,10 @@ final class ControlPlane implements AutoCloseable {
                 ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
                 : NettyChannelBuilder.forAddress(socketAddress, credentials);
         Sockets.setOptions(builder::withOption);
+        // Otherwise each channel searches every jar for OpenCensus, which is over a third of the cost of a connection
+        // attempt.
+        InternalNettyChannelBuilder.setStatsEnabled(builder, false);
+        InternalNettyChannelBuilder.setTracingEnabled(builder, false);
         return builder.channelFactory(security::createClientChannel)
                 .overrideAuthority(NodeRole.METADATA_SERVER.getDnsName())
                 .eventLoopGroup(group)
