@@ -20,7 +20,8 @@ final class ImageFormat {
     private ImageFormat() {}
 
     /** Covers the block's position too, so that a missing, repeated or moved block is detected. */
-    static int computeChecksum(long blockIndex, byte[] block) {
-        return Crc32c.computeChecksum(ByteBuffer.wrap(Longs.toByteArray(blockIndex)), ByteBuffer.wrap(block));
+    static int computeChecksum(long blockIndex, byte[] buffer, int length) {
+        return Crc32c.computeChecksum(
+                ByteBuffer.wrap(Longs.toByteArray(blockIndex)), ByteBuffer.wrap(buffer, 0, length));
     }
 }

@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.DecodedBlock;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ImageBlock;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class ImageReader {
     private static final int MAX_PREALLOCATED_BYTES = 1 << 20;
 
     private final DataInputStream input;
+    private byte[] buffer = ByteArrays.EMPTY_ARRAY;
     private long blockCount;
 
     private ImageReader(InputStream input) {
@@ -34,10 +36,10 @@ public final class ImageReader {
     /** Checks the framing and every checksum, without building the state. */
     public static void verifyImage(InputStream input) throws IOException {
         var reader = new ImageReader(input);
-        byte[] block;
+        int length;
         do {
-            block = reader.readBlock();
-        } while (block.length > 0);
+            length = reader.readIntoBuffer();
+        } while (length > 0);
     }
 
     public static MetadataState readImage(InputStream input) throws IOException {
@@ -90,6 +92,13 @@ public final class ImageReader {
 
     /** Returns the next verified block, which is empty at the end of the image. */
     private byte[] readBlock() throws IOException {
+        buffer = ByteArrays.EMPTY_ARRAY;
+        readIntoBuffer();
+        return buffer;
+    }
+
+    /** Reads and verifies the next block, and returns its length. A buffer that is too short is replaced by one that fits exactly. */
+    private int readIntoBuffer() throws IOException {
         try {
             if (blockCount == 0) {
                 readPreamble();
@@ -99,28 +108,28 @@ public final class ImageReader {
             if (length < 0 || length > ImageFormat.MAX_BLOCK_BYTES) {
                 throw new IOException("image block %d has the invalid length %d".formatted(blockCount, length));
             }
-            byte[] block = readBytes(length);
-            if (block.length != length || checksum != ImageFormat.computeChecksum(blockCount, block)) {
+            readBytes(length);
+            if (buffer.length < length || checksum != ImageFormat.computeChecksum(blockCount, buffer, length)) {
                 throw new IOException("image block " + blockCount + " is truncated or fails its CRC32C");
             }
             if (length == 0 && input.read() != -1) {
                 throw new IOException("image has bytes after its last block");
             }
             blockCount++;
-            return block;
+            return length;
         } catch (EOFException error) {
             throw new IOException("image is truncated in block " + blockCount, error);
         }
     }
 
-    private byte[] readBytes(int length) throws IOException {
+    private void readBytes(int length) throws IOException {
         if (length > MAX_PREALLOCATED_BYTES) {
             // It allocates as it reads, so a damaged length costs no more memory than the image's size.
-            return input.readNBytes(length);
+            buffer = input.readNBytes(length);
+        } else {
+            buffer = ByteArrays.ensureCapacity(buffer, length, 0);
+            input.readFully(buffer, 0, length);
         }
-        byte[] bytes = new byte[length];
-        input.readFully(bytes);
-        return bytes;
     }
 
     private void readPreamble() throws IOException {

@@ -1,11 +1,13 @@
 package io.leasefs.metadata.image;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.wire.ImageBlock;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.InodeRecord;
 import io.leasefs.metadata.wire.SessionRecord;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +19,7 @@ public final class ImageWriter {
     private static final int TARGET_BLOCK_BYTES = 256 << 10;
 
     private final DataOutputStream output;
+    private byte[] buffer = ByteArrays.EMPTY_ARRAY;
     private long blockCount;
 
     private ImageWriter(OutputStream output) {
@@ -60,9 +63,12 @@ public final class ImageWriter {
     }
 
     private void writeBlock(ImageBlock.Builder block) throws IOException {
-        byte[] bytes = block.build().toByteArray();
-        output.writeInt(bytes.length);
-        output.writeInt(ImageFormat.computeChecksum(blockCount++, bytes));
-        output.write(bytes);
+        ImageBlock message = block.build();
+        int length = message.getSerializedSize();
+        buffer = ByteArrays.grow(buffer, length, 0);
+        message.writeTo(CodedOutputStream.newInstance(buffer, 0, length));
+        output.writeInt(length);
+        output.writeInt(ImageFormat.computeChecksum(blockCount++, buffer, length));
+        output.write(buffer, 0, length);
     }
 }

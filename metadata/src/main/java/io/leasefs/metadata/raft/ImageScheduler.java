@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,7 +122,9 @@ final class ImageScheduler implements AutoCloseable {
         if (previousImage != null) {
             Thread.startVirtualThread(() -> {
                 try (previousImage) {
-                    previousImage.freeBlocks(() -> !isReplaced || imageThread.isShutdown());
+                    BooleanSupplier isCancelled = () -> !isReplaced || imageThread.isShutdown();
+                    previousImage.waitForDeletion(isCancelled);
+                    previousImage.freeBlocks(isCancelled);
                 } catch (IOException e) {
                     logger.warn("Cannot shrink the deleted image: {}", e.toString());
                 }

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class ImageStore extends LocalSnapshotStorage {
     static final String IMAGE_FILE = "image";
     private static final String POSITION_FILE = "position";
+    private static final String TEMPORARY_DIRECTORY = "temp";
     private static final int BUFFER_BYTES = 1 << 18;
     // Syncing in steps keeps the dirty pages of an image from delaying a sync of the log.
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
@@ -46,9 +48,10 @@ final class ImageStore extends LocalSnapshotStorage {
     private final RaftOptions raftOptions;
     private final ImageVerifier verifier;
     private volatile boolean isDownloadStored;
+    private volatile @Nullable IOException downloadSyncFailure;
 
     ImageStore(Path directory, RaftOptions raftOptions, ImageVerifier verifier) {
-        super(directory.toString(), directory.resolve("temp").toString(), raftOptions);
+        super(directory.toString(), directory.resolve(TEMPORARY_DIRECTORY).toString(), raftOptions);
         this.directory = directory;
         this.raftOptions = raftOptions;
         this.verifier = verifier;
@@ -148,6 +151,7 @@ final class ImageStore extends LocalSnapshotStorage {
     @Override
     public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
         isDownloadStored = false;
+        downloadSyncFailure = null;
         var copier = new JoinableCopier(options.getGroupId()) {
             // JRaft ignores a failure to store a download, and would load the old snapshot under the new index.
             @Override
@@ -161,11 +165,32 @@ final class ImageStore extends LocalSnapshotStorage {
             }
         };
         copier.setStorage(this);
+        copier.setSnapshotThrottle(new DownloadSyncer());
         if (!copier.init(uri, options)) {
             return null;
         }
         copier.start();
         return copier;
+    }
+
+    /** Syncs a download in steps, where JRaft would sync all of it at the end. JRaft calls it before each request. */
+    private final class DownloadSyncer implements SnapshotThrottle {
+        private long unsyncedBytes;
+
+        @Override
+        public long throttledByThroughput(long requestedBytes) {
+            Path image = directory.resolve(TEMPORARY_DIRECTORY).resolve(IMAGE_FILE);
+            unsyncedBytes += requestedBytes;
+            if (unsyncedBytes >= SYNC_INTERVAL_BYTES && Files.exists(image)) {
+                unsyncedBytes = 0;
+                try {
+                    DurableFiles.syncPath(image);
+                } catch (IOException e) {
+                    downloadSyncFailure = e;
+                }
+            }
+            return requestedBytes;
+        }
     }
 
     private final class DownloadWriter extends LocalSnapshotWriter {
@@ -188,6 +213,11 @@ final class ImageStore extends LocalSnapshotStorage {
         }
 
         private void checkDownload(Path snapshot) throws IOException {
+            // The kernel reports a failed write-back to a new descriptor only once.
+            IOException syncFailure = downloadSyncFailure;
+            if (syncFailure != null) {
+                throw syncFailure;
+            }
             DurableFiles.syncPath(snapshot.resolve(IMAGE_FILE));
             DurableFiles.syncPath(snapshot.resolve(POSITION_FILE));
             verifySnapshot(snapshot);

@@ -22,12 +22,21 @@ final class ObsoleteFile implements Closeable {
     private static final long STEP_BYTES = 8 << 20;
     private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
 
+    private final Path path;
     private final Object fileKey;
     private final FileChannel channel;
 
     ObsoleteFile(Path path) throws IOException {
+        this.path = path;
         fileKey = Files.getAttribute(path, "fileKey");
         channel = FileChannel.open(path, StandardOpenOption.WRITE);
+    }
+
+    /** Blocks while the file's path exists. */
+    void waitForDeletion(BooleanSupplier isCancelled) {
+        while (Files.exists(path) && !isCancelled.getAsBoolean()) {
+            Uninterruptibles.sleepUninterruptibly(STEP_INTERVAL);
+        }
     }
 
     /** Frees all blocks but those of the last step, if the file has no name left. It blocks. */
