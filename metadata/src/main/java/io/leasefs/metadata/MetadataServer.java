@@ -19,6 +19,7 @@ import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.ClusterSecrets;
@@ -174,7 +175,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     }
 
     /** Serves a request that {@link AccessFilter} has authorized. */
-    private void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
+    private void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         if (request.hasGetStatus()) {
             callback.accept(MetadataResponse.newBuilder()
                     .setClusterStatus(describeCluster())
@@ -195,7 +196,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         } else if (isGrowth(request) && editLog.isOutOfSpace()) {
             callback.accept(Responses.LOG_DISK_FULL);
         } else {
-            leader.handleRequest(request, callback);
+            leader.handleRequest(connection, request, callback);
         }
     }
 

@@ -15,7 +15,6 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class AccessFilter {
     private final Supplier<MetadataState> stateSupplier;
     private final Consumer<Consumer<MetadataResponse>> stateConfirmer;
-    private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
+    private final AuthorizedRequestHandler requestHandler;
     private final Authorizer authorizer;
     private final GrantSigner grantSigner;
 
@@ -36,7 +35,7 @@ public final class AccessFilter {
             ClusterSecrets secrets,
             Supplier<MetadataState> stateSupplier,
             Consumer<Consumer<MetadataResponse>> stateConfirmer,
-            BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
+            AuthorizedRequestHandler requestHandler) {
         this.stateSupplier = stateSupplier;
         this.stateConfirmer = stateConfirmer;
         this.requestHandler = requestHandler;
@@ -52,7 +51,7 @@ public final class AccessFilter {
                 connection.markAuthenticated();
             }
             // Only the leader knows every token, and a ping is how a client finds it.
-            requestHandler.accept(request, callback);
+            requestHandler.handleRequest(connection, request, callback);
             return;
         }
         Failure refusal = tryForwardRequest(connection, request, callback);
@@ -84,11 +83,12 @@ public final class AccessFilter {
         if (request.hasListChunks() || request.hasAllocate()) {
             // Taken now: a revocation that is applied before the response must have a later position than the grant.
             LogPosition position = stateSupplier.get().getAppliedPosition();
-            requestHandler.accept(request, response -> callback.accept(addGrant(request, response, position)));
+            requestHandler.handleRequest(
+                    connection, request, response -> callback.accept(addGrant(request, response, position)));
         } else if (request.hasGetStatus() && !(token.record().getCanRead() && token.coversAllPaths())) {
-            requestHandler.accept(request, response -> callback.accept(restrictStatus(response)));
+            requestHandler.handleRequest(connection, request, response -> callback.accept(restrictStatus(response)));
         } else {
-            requestHandler.accept(request, callback);
+            requestHandler.handleRequest(connection, request, callback);
         }
         return null;
     }

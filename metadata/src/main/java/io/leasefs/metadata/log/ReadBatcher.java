@@ -1,5 +1,7 @@
 package io.leasefs.metadata.log;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ public final class ReadBatcher {
     private final EventLoop loop;
     private final EditLog editLog;
     private final ArrayDeque<Consumer<Boolean>> confirmedReads = new ArrayDeque<>();
-    private List<Consumer<Boolean>> waitingReads = new ArrayList<>();
+    private ListMultimap<Object, Consumer<Boolean>> waitingReads = createReadMap();
     private boolean isBarrierInFlight;
     private boolean isClosed;
 
@@ -31,11 +33,19 @@ public final class ReadBatcher {
 
     /** Calls back exactly once, never inline, and passes true only while the term lasts. */
     public void awaitReadBarrier(Consumer<Boolean> callback) {
+        awaitReadBarrier(this, callback);
+    }
+
+    /**
+     * Like {@link #awaitReadBarrier(Consumer)}. A barrier's reads of one {@code connection} run consecutively, so that a slice
+     * sends few and large batches of responses. Each batch costs as much as several reads.
+     */
+    public void awaitReadBarrier(Object connection, Consumer<Boolean> callback) {
         if (isClosed || waitingReads.size() + confirmedReads.size() >= MAX_WAITING_READS) {
             loop.execute(() -> callback.accept(false));
             return;
         }
-        waitingReads.add(callback);
+        waitingReads.put(connection, callback);
         startBarrier();
     }
 
@@ -78,9 +88,13 @@ public final class ReadBatcher {
     }
 
     private List<Consumer<Boolean>> takeWaitingReads() {
-        List<Consumer<Boolean>> reads = waitingReads;
-        waitingReads = new ArrayList<>();
+        List<Consumer<Boolean>> reads = new ArrayList<>(waitingReads.values());
+        waitingReads = createReadMap();
         return reads;
+    }
+
+    private static ListMultimap<Object, Consumer<Boolean>> createReadMap() {
+        return MultimapBuilder.linkedHashKeys().arrayListValues().build();
     }
 
     private static void failReads(List<Consumer<Boolean>> reads) {

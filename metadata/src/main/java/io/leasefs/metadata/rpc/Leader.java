@@ -15,6 +15,7 @@ import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
@@ -71,8 +72,8 @@ public final class Leader implements LeaderContext {
         readBatcher.close();
     }
 
-    public void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
-        requestHandler.handleRequest(request, callback);
+    public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        requestHandler.handleRequest(connection, request, callback);
     }
 
     public void describeLifecycle(ClusterStatus.Builder status) {

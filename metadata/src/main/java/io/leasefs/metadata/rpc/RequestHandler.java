@@ -12,6 +12,7 @@ import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
+import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
@@ -58,12 +59,13 @@ final class RequestHandler {
         this.reader = new NamespaceReader(state, storage, settings.chunkSizeBytes());
     }
 
-    void handleRequest(MetadataRequest request, Consumer<MetadataResponse> callback) {
+    void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         Failure refusal = storage.findServiceRefusal();
         if (refusal != null && !request.hasPing() && !request.hasAdmin()) {
             callback.accept(Responses.wrapFailure(refusal));
             return;
         }
+        var caller = new Caller(connection, callback);
         switch (request.getBodyCase()) {
             case PING -> callback.accept(Responses.SUCCESS);
             case EDIT -> proposeClientEdit(request.getEdit(), callback);
@@ -74,28 +76,27 @@ final class RequestHandler {
                                 .setEndSessionId(request.getCloseSessionId())
                                 .build(),
                         callback);
-            case RENEW_SESSION_ID -> renewSession(request.getRenewSessionId(), callback);
+            case RENEW_SESSION_ID -> renewSession(request.getRenewSessionId(), caller);
             case STAT_PATH ->
-                answerRead(callback, response -> response.setStatus(reader.getStatus(request.getStatPath())));
-            case LIST -> answerRead(callback, response -> response.setListing(reader.listDirectory(request.getList())));
+                answerRead(caller, response -> response.setStatus(reader.getStatus(request.getStatPath())));
+            case LIST -> answerRead(caller, response -> response.setListing(reader.listDirectory(request.getList())));
             case LIST_CHUNKS ->
-                answerRead(callback, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
+                answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
             case LIST_TRASH ->
-                answerRead(callback, response -> response.setTrashPage(lifecycle.listTrash(request.getListTrash())));
+                answerRead(caller, response -> response.setTrashPage(lifecycle.listTrash(request.getListTrash())));
             case RETENTION_PATH ->
                 answerRead(
-                        callback,
+                        caller,
                         response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
-            case ALLOCATE -> allocatePipeline(request.getAllocate(), callback);
+            case ALLOCATE -> allocatePipeline(request.getAllocate(), caller);
             case REPORT_BAD_REPLICA -> {
                 storage.reportBadReplica(request.getReportBadReplica());
                 callback.accept(Responses.SUCCESS);
             }
-            case ADMIN -> runAfterBarrier(callback, () -> storage.runAdminCommand(request.getAdmin(), callback));
+            case ADMIN -> runAfterBarrier(caller, () -> storage.runAdminCommand(request.getAdmin(), callback));
             case LIST_TOKENS_AFTER_NAME ->
                 answerRead(
-                        callback,
-                        response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
+                        caller, response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
             case GET_STATUS, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
@@ -111,29 +112,31 @@ final class RequestHandler {
                 response -> callback.accept(addSessionSettings(response)));
     }
 
-    private void renewSession(long sessionId, Consumer<MetadataResponse> callback) {
+    private void renewSession(long sessionId, Caller caller) {
         sessionMonitor.renewSession(sessionId);
         if (sessionMonitor.canConfirmRenewal(sessionId)) {
-            callback.accept(Responses.SUCCESS);
+            caller.callback().accept(Responses.SUCCESS);
             return;
         }
-        answerRead(callback, response -> {
+        answerRead(caller, response -> {
             state.getSessions().checkSession(sessionId);
             return response;
         });
     }
 
-    private void allocatePipeline(AllocatePipeline request, Consumer<MetadataResponse> callback) {
+    private void allocatePipeline(AllocatePipeline request, Caller caller) {
         Read allocation = response -> {
             state.getFileEditor().getLeasedFile(request.getLease());
             return response.setPipeline(choosePipeline(request));
         };
         try {
-            callback.accept(
-                    allocation.fillResponse(MetadataResponse.newBuilder()).build());
+            caller.callback()
+                    .accept(allocation
+                            .fillResponse(MetadataResponse.newBuilder())
+                            .build());
         } catch (LeaseFsException _) {
             // A refusal can end the stream, so it must not rest on a stale state.
-            answerRead(callback, allocation);
+            answerRead(caller, allocation);
         }
     }
 
@@ -175,27 +178,29 @@ final class RequestHandler {
                 .build();
     }
 
-    private void answerRead(Consumer<MetadataResponse> callback, Read read) {
-        runAfterBarrier(callback, () -> {
+    private void answerRead(Caller caller, Read read) {
+        runAfterBarrier(caller, () -> {
             MetadataResponse response;
             try {
                 response = read.fillResponse(MetadataResponse.newBuilder()).build();
             } catch (LeaseFsException error) {
                 response = Responses.wrapFailure(error.getFailure());
             }
-            callback.accept(response);
+            caller.callback().accept(response);
         });
     }
 
-    private void runAfterBarrier(Consumer<MetadataResponse> callback, Runnable action) {
-        readBatcher.awaitReadBarrier(isConfirmed -> {
+    private void runAfterBarrier(Caller caller, Runnable action) {
+        readBatcher.awaitReadBarrier(caller.connection(), isConfirmed -> {
             if (isConfirmed) {
                 action.run();
             } else {
-                callback.accept(UNCONFIRMED);
+                caller.callback().accept(UNCONFIRMED);
             }
         });
     }
+
+    private record Caller(Connection<?> connection, Consumer<MetadataResponse> callback) {}
 
     private interface Read {
         MetadataResponse.Builder fillResponse(MetadataResponse.Builder response) throws LeaseFsException;
