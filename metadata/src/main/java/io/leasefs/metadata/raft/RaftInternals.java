@@ -1,10 +1,14 @@
 package io.leasefs.metadata.raft;
 
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.util.Utils;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.stream.Stream;
 
 /** Reflective access to the private members of JRaft's classes. */
 final class RaftInternals {
@@ -18,6 +22,12 @@ final class RaftInternals {
     /** Does what the election timer does: starts a pre-vote if the node is a follower whose leader is silent. */
     static void handleElectionTimeout(NodeImpl node) {
         invokeMethod(NodeImpl.class, node, "handleElectionTimeout");
+    }
+
+    /** Records a contact with {@code leader} in a follower that knows no leader. The caller holds the node's write lock. */
+    static void resumeFollowing(NodeImpl node, PeerId leader) {
+        invokeMethod(NodeImpl.class, node, "resetLeaderId", leader, Status.OK());
+        writeField(NodeImpl.class, node, "lastLeaderTimestamp", Utils.monotonicMs());
     }
 
     /** Must precede all requests to the node. */
@@ -41,11 +51,12 @@ final class RaftInternals {
         }
     }
 
-    static void invokeMethod(Class<?> declaringClass, Object target, String name) {
+    static void invokeMethod(Class<?> declaringClass, Object target, String name, Object... arguments) {
         try {
-            Method method = declaringClass.getDeclaredMethod(name);
+            Method method = declaringClass.getDeclaredMethod(
+                    name, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
             method.setAccessible(true);
-            method.invoke(target);
+            method.invoke(target, arguments);
         } catch (InvocationTargetException e) {
             throw new IllegalStateException("%s.%s failed".formatted(declaringClass.getSimpleName(), name), e);
         } catch (ReflectiveOperationException e) {

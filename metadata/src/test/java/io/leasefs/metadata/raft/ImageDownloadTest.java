@@ -17,9 +17,12 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -30,6 +33,47 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ImageDownloadTest {
     private final RaftOptions raftOptions = MemberOptions.createRaftOptions();
+
+    @Test
+    void downloadContinuesAfterTheLeaderWasSilentForAnElectionTimeout(@TempDir Path directory) throws IOException {
+        var downloadRelease = new CompletableFuture<Boolean>();
+        try (var group = new TestGroup(directory, 3, TestGroup.FREQUENT_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember follower = group.getOtherMembers(group.waitForLeader()).getFirst();
+            List<TestMember> peers = group.getOtherMembers(follower);
+            follower.stop();
+            group.commitEntriesUntil("the logs are purged", () -> peers.stream().allMatch(TestMember::hasPurgedLog));
+            List<Long> downloadTerms = new CopyOnWriteArrayList<>();
+            follower.dropsRequest = (peer, request) -> {
+                if (request instanceof GetFileRequest getFile
+                        && getFile.getFilename().equals(ImageStore.IMAGE_FILE)) {
+                    downloadTerms.add(peer.stateMachine.leaderTerm);
+                    downloadRelease.completeOnTimeout(true, 1, TimeUnit.MINUTES).join();
+                }
+                return false;
+            };
+            follower.start();
+            TestGroup.waitUntil(
+                    "the download starts",
+                    () -> !downloadTerms.isEmpty()
+                            && !follower.getStatus().getLeaderAddress().isEmpty());
+
+            peers.forEach(peer -> peer.dropsRequest =
+                    (receiver, request) -> receiver.equals(follower) && MemberMessages.isHeartbeat(request));
+            TestGroup.waitUntil(
+                    "the follower times out",
+                    () -> follower.getStatus().getLeaderAddress().isEmpty());
+            peers.forEach(peer -> peer.dropsRequest = (_, _) -> false);
+            TestGroup.waitUntil(
+                    "the follower accepts a heartbeat",
+                    () -> !follower.getStatus().getLeaderAddress().isEmpty());
+            downloadRelease.complete(true);
+
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(downloadTerms).doesNotHaveDuplicates();
+        }
+    }
 
     @Test
     void joinWaitsForTheThreadOfACancelledDownload(@TempDir Path sourceDirectory, @TempDir Path targetDirectory)
