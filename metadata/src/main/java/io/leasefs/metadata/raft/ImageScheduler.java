@@ -102,7 +102,10 @@ final class ImageScheduler implements AutoCloseable {
             StateMachineBridge.appendEmptyEntry(node);
         } else {
             ObsoleteFile previousImage = openStoredImage();
-            node.snapshot(status -> finishSaving(previousImage, status.isOk()));
+            long previousIndex = store.getLastSnapshotIndex();
+            // JRaft also reports success if it saved nothing, because no entry follows the stored image.
+            node.snapshot(status ->
+                    finishSaving(previousImage, status.isOk() && store.getLastSnapshotIndex() != previousIndex));
         }
     }
 
