@@ -210,8 +210,12 @@ final class MemberService implements AutoCloseable {
             implements RpcContext {
         @Override
         public void sendResponse(Object response) {
-            observer.onNext(restartTracker.encodeMessage((Message) response));
-            observer.onCompleted();
+            try {
+                observer.onNext(restartTracker.encodeMessage((Message) response));
+                observer.onCompleted();
+            } catch (RejectedExecutionException _) {
+                // The network is closed. After an exception JRaft would never count an image installation as finished.
+            }
         }
 
         @Override
