@@ -34,9 +34,13 @@ were only searched.
 
 `forgottenAcknowledgementDoesNotCompleteMajority` timed out once on a busy machine. The fixture emptied a dropped request, boot id
 included, so its receiver reported a restart. By the log, `QuorumFilter` then withheld the acknowledgement that the test took
-as counted, and the entry rightly waited on two of five members. A dropped request now keeps its boot id. The failure was not reproduced.
+as counted, and the entry rightly waited on two of five members. The failure was not reproduced. Keeping the boot id
+was the first fix, but that revealed the very restart that the test hides, so a dropped request now sends no message.
 
 A wrong suspicion: `OpenChunkWatch` keeps its first grant for as long as the chunk is open. A query accepts a grant of any age.
+
+Reading the later changes beside JRaft's source found two wrong assumptions, both fixed with those changes. `getLeaderId` returns
+null, not an empty id, and `snapshot` reports success without saving if no entry follows the stored image.
 
 ## Changes
 
@@ -79,4 +83,7 @@ A wrong suspicion: `OpenChunkWatch` keeps its first grant for as long as the chu
 
 A script checked every link and anchor, and looked up the option, setting, class and test names in the source. It found one
 dead anchor. Reading found the values that later changes had outdated: the share of an image that sets the next threshold,
-and the memory per chunk in the sizing rule. The second half of `benchmarks.md` and the format pages were only checked by the script.
+and the memory per chunk in the sizing rule.
+
+The second pass read every page but `performance.md` and `guarantees.md`. It found one wrong module dependency and two incomplete
+command descriptions, and no dead link or unknown option. The examples were not run.
