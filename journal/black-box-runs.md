@@ -138,5 +138,5 @@ An independent check, made from the tests and the manuals.
 | `StoredClusterTest` resumes tokens, `b11288d` | As strict: both cases keep all three assertions on the stored token. The case without a restore does not resume, so it also fails on a needless suspension |
 | three `GatewayHttpTest` rows send `Content-Length`, `fc51cd0` | As strict: they still expect 409 for an empty body, and a new row expects 411 without the header |
 | `ModuleBoundaryTest` exempts `StreamLoopPool`, `76cef82` | As strict for every class that it covered. The class is new, and only two exempt classes name it. The simulator does not run it, so it depends on the tests with real threads |
-| `TestMember` keeps the boot id in a dropped request, `8de65a1` | As strict, but both versions were too weak: a request that should have no effect told its receiver of a restart, which `RolledBackMemberTest` means to hide from the leader. A dropped request now sends no message. Its 28 tests pass |
+| `TestMember` keeps the boot id in a dropped request, `8de65a1` | As strict, but both versions were too weak: a request that should have no effect told its receiver of a restart, which `RolledBackMemberTest` means to hide from the leader. Sending no message (`160f4e7`) weakened `ReplicationTest`, because the transport error also suppresses the next heartbeats. A dropped request now repeats the boot id that its receiver last got |
 | `StalledDiskWriterTest`, `LargeClusterWriterTest`, `ReaderTest` and `AdminCommandTest`, up to `00a8a3c` | As strict: new cases and assertions, and an extracted method with the same limits |

@@ -29,9 +29,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -57,6 +59,9 @@ final class TestMember implements StorageDevice {
     volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
+
+    /** The last boot id sent to each peer. A dropped request repeats it, so that it reveals no restart. */
+    private final Map<TestMember, Long> sentBootIds = new ConcurrentHashMap<>();
 
     private final TestGroup group;
     private EventLoopPool loopPool;
@@ -236,7 +241,7 @@ final class TestMember implements StorageDevice {
         return usableBytes;
     }
 
-    /** Expires every call while either end is isolated, and ends the call of a dropped request without a message. */
+    /** Expires every call while either end is isolated, and empties each dropped request. */
     private final class PartitionedChannel extends ManagedChannel {
         private final ManagedChannel channel;
         private final TestMember peer;
@@ -272,7 +277,15 @@ final class TestMember implements StorageDevice {
                 public void sendMessage(Q message) {
                     try {
                         request = MemberMessages.decodeMessage((MemberMessage) message);
-                        if (!dropsRequest.test(peer, request)) {
+                        long bootId = ((MemberMessage) message).getBootId();
+                        if (dropsRequest.test(peer, request)) {
+                            var emptyMessage = MemberMessage.newBuilder()
+                                    .setBootId(sentBootIds.getOrDefault(peer, bootId))
+                                    .build();
+                            super.sendMessage(method.parseRequest(
+                                    emptyMessage.toByteString().newInput()));
+                        } else {
+                            sentBootIds.put(peer, bootId);
                             super.sendMessage(message);
                         }
                     } catch (IOException e) {
