@@ -117,10 +117,49 @@ follower's outage, so the target is missed between images too. An edit passes ab
 steal time, and the median is 11 ms. The gap was no collector pause. It coincided with the follower's return and the end
 of the leader's image, and its cause is unknown.
 
+## A follower's return
+
+In a run of 170 s with all processes on 16 overloaded cores, a returning follower delayed edits by seconds, because its start took
+the leader's cores. So the gap of 215 ms was not reproduced, and no change below was timed alone. That run and JRaft's
+source showed four defects:
+
+| Defect | Change |
+|---|---|
+| 300 ms without a heartbeat made the follower forget its leader. JRaft took the next heartbeat for a new leader's, and cancelled the download at 222 MB. | A heartbeat of the same term lets it continue. `ImageDownloadTest` covers it. |
+| A download was synced once, at its end, with 1.6 GB of dirty pages. | A sync per 8 MiB, as for a written image. |
+| An image that was replaced during its download was later deleted at once, by the thread that replicates. | It stays open until then, and shrinks in steps. |
+| Writing and verifying an image allocated a buffer per block, 3 GB in all. A young collection of 8 to 27 ms ran every 0.2 s. | Both reuse one buffer. |
+
+The first version of the heartbeat fix threw an exception at exactly those heartbeats, and so passed its test. The test
+now waits until the follower names its leader again.
+
+The download still shares the peers' I/O thread. It has one request of 1 MiB outstanding, which by estimate cannot explain 215 ms.
+
+`ImageLifecycleTest` hung once while it closed a member, because JRaft still counted an image job. The suspected cause is
+the exception from a response on a closed network, which precedes that count's decrement. Such responses are now dropped.
+
+The next long run, with TLS, was stopped after 1,062 s, because the host stole 34 to 53% of the CPU time. Its median was 70 to 260
+ms and its longest gap 477 ms. It had no election in those seconds, the log peaked at 309 MB, and the follower caught up in 205 s with one download.
+
+## Stat
+
+The loop was saturated, and spent 31% of its time on sending, two thirds of that on waking I/O threads. Reads ran in
+their order of arrival, so each slice of 0.25 ms sent a few responses to every client, which answered with equally small
+batches. A barrier's reads now run connection by connection.
+
+One run each of `bench namespace --files 200000 --duration 5s`, on 10 cores of L at a load average of 31 to 37, with the logs in
+memory. The last two rows ran 14 minutes later, and their edit rates were 9 to 26% higher too.
+
+| | Stats/s | Renames/s |
+|---|---|---|
+| two compiler threads, no uncommon traps | 203,000 | 97,000 |
+| four compiler threads | 220,000 | 106,000 |
+| four, and uncommon traps | 266,000 | 125,000 |
+| four, and reads by connection | 246,000 | 116,000 |
+| four, and both; chosen | 375,000 | 158,000 |
+
 ## Left open
 
-- An image that a follower is still downloading when it is replaced is later deleted at once.
-- The image download shares the peers' I/O thread with appends. During it the per-second p99 reached 145 ms.
 - With 4 clients, `bench namespace` created and closed only 13,100 files per second on the VMs. That matches the client's
   limit of 32 close edits in flight per loop, at 10 ms each; it was not confirmed.
 - [log-replay.md](log-replay.md) covers the replay at a restart.

@@ -61,6 +61,33 @@ reach 30 s:
 | compilers | 26 to 33 |
 | the loop | 14 to 19 |
 
+## Less work per start
+
+Three servers, the emulated chunk servers and 9,000 writers shared 16 cores of L with other work, without TLS. The log had 128 MB
+or more. At a load average of 40 to 100 the same start took 60 to over 90 s, so the table compares CPU time. Some options
+ran side by side, one per server of the same start.
+
+| Change | Its own gain |
+|---|---|
+| A run's replicas are partitioned by pages of 64 files, which fit in the first-level cache | One thread, 256 slices: 30 to 35 ns per replica against 36 to 49. In the server: 44 to 67 CPU seconds against about 70. |
+| Uncommon traps, which the launcher had disabled | Merging: 36 CPU seconds against 42 side by side, and 22 to 29 ns on one thread. Replay: none. They also [speed up calls](edit-throughput.md#stat). |
+| Four compiler threads from 8 cores on | With six, side by side: merging took 39 CPU seconds against 67, of which 4 against 32 in C1's code. The one C2 thread had been busy with gRPC. That start had no leader. Four were not timed alone. |
+| A create resolves its path once instead of three times, and a rename two paths instead of three | Not timed alone. |
+| gRPC no longer searches all jars for OpenCensus in each new channel | That was 39 of the 108 CPU seconds of the emulator's connection attempts, and 12 of a writer process's 42. |
+| Writers that only renew back their pings off to half a renewal interval | Not timed alone. |
+| All together | 105 to 112 CPU seconds per server, against 179 to 185 before with an empty log. The start itself was shorter, which saves heartbeats and pings too. |
+
+The feared cost of uncommon traps, a new leader that deoptimizes, did not show: a hot failover with 3,000 leases took 0.72 s.
+
+| Attempt | Result |
+|---|---|
+| Decoding a slice in bulk, with the state in local variables | 30 to 34 ns per replica against 30 to 35. Removed. |
+| `-XX:Tier3DelayOn=100000`, so that methods are profiled although C2's queue is long | Merging: 42 CPU seconds against 44. Left off. |
+| Transparent huge pages, again | The collector took 31 CPU seconds against 17. Touching a GB costs 0.05 s if the host still backs it and 4 s if not, against 0.7 s in small pages. |
+
+Reading and parsing entries are 1 of a replay's 12 CPU seconds, so they were not moved off the loop. Half of it is
+renames in the directory of a million files, which miss the cache at every step.
+
 ## Not tried
 
 - Replaying before the election, from a commit index stored in the log. It would save the 2 to 6 s that the leader waits
