@@ -17,6 +17,7 @@ code showed otherwise.
 | A file is appended to after both the backup and the restore | The chunk index is used twice, and on three servers the append fails | `SkipChunks` |
 | A file left the trash or a retention directory after the backup | It expires | Expiry is suspended until `resume-expiry` |
 | A token was revoked after the backup | It works again, until an operator remembers the revocation | All tokens but the root token are suspended until `token resume`. Deleting them would need 9,000 new ones distributed |
+| The same after a start from old directories, as an independent check found | A revoked admin token could run `accept-metadata-loss` | A leader that does not serve takes commands only from the root token |
 | More than 2 M newer replicas, which is 80 minutes at 9 GB/s | Those of open chunks are not tracked, and count as deleted | They are tracked beyond the limit. No test reaches that size |
 
 `BackupRestoreTest` restores an older backup, uses the cluster, restores a newer one and reads every byte. Removing

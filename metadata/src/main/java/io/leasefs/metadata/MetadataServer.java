@@ -19,11 +19,14 @@ import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.ClusterSecrets;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadBackup;
@@ -187,6 +190,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             editLog.readBackupPart(request.getAdmin().getReadBackup(), callback);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
+        } else if (request.hasAdmin()
+                && leader.mayLackEdits()
+                && state.getTokens().findToken(Token.computeHash(request.getToken())) != null) {
+            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
+                    ErrorCode.UNAVAILABLE, "the leader's log may lack this token's revocation; use the root token")));
         } else if (request.getAdmin().hasReadBackup()) {
             startBackup(leader, request.getAdmin().getReadBackup(), callback);
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {

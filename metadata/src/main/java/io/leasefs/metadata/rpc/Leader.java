@@ -76,6 +76,11 @@ public final class Leader implements LeaderContext {
         requestHandler.handleRequest(connection, request, callback);
     }
 
+    /** Returns whether this leader's state may lack committed edits, in which case it serves only an operator. */
+    public boolean mayLackEdits() {
+        return storage.findServiceRefusal() != null;
+    }
+
     public void describeLifecycle(ClusterStatus.Builder status) {
         lifecycle.describeLifecycle(status);
     }
@@ -132,7 +137,7 @@ public final class Leader implements LeaderContext {
     }
 
     private void runPeriodicWork() {
-        if (storage.findServiceRefusal() == null) {
+        if (!mayLackEdits()) {
             sessionMonitor.expireSessions();
             lifecycle.runPeriodicWork();
             reclaimInodes();

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.verification.acceptance.SeededContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -120,27 +123,40 @@ final class OperatorDecisionTest {
     @Test
     void restoredMetadataWaitsForAcceptanceAndKeepsUnknownReplicasUntilTheyAreDeleted() throws Exception {
         putFile("/kept");
+        Token revokedToken = fixture.cluster.client().createToken("revoked", Set.of(Permission.ADMIN), List.of("/"));
         metadataServer.stop();
         Path backup = fixture.nodes.getDirectory().resolve("backup");
         PathUtils.copyDirectory(metadataServer.getDataDirectory(), backup);
         fixture.nodes.startNode(metadataServer);
+        fixture.cluster.client().revokeToken("revoked");
         putFile("/lost");
         metadataServer.stop();
         HealingFixture.deleteDirectory(metadataServer.getDataDirectory());
         Files.move(backup, metadataServer.getDataDirectory());
         fixture.nodes.startNode(metadataServer);
 
-        fixture.runRemedy(fixture.waitForAlert("metadata_loss", "has seen"), "admin", "accept-metadata-loss");
+        var alert = fixture.waitForAlert("metadata_loss", "has seen");
+        fixture.runCommand("admin", "accept-metadata-loss", "--config=" + writeClientConfig(revokedToken))
+                .assertFailure("use the root token");
+        fixture.runRemedy(alert, "admin", "accept-metadata-loss");
 
         assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
         fixture.runCommand("stat", "/lost").assertFailure("does not exist");
         putFile("/new");
+        fixture.runRemedy(fixture.waitForAlert("tokens_suspended"), "admin", "token", "resume");
         fixture.runRemedy(fixture.waitForAlert("expiry_suspended"), "admin", "resume-expiry");
         fixture.runRemedy(fixture.waitForAlert("unknown_replicas", "3 replicas"), "admin", "delete-unknown-replicas");
 
         fixture.waitUntilNoAlerts();
         assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
         assertThat(fixture.verifyFile("/new", CONTENT)).isEqualTo(FILE_BYTES);
+    }
+
+    private Path writeClientConfig(Token token) throws Exception {
+        Path rootConfig = fixture.nodes.getClientConfigFile();
+        return Files.writeString(
+                Files.createTempFile(rootConfig.getParent(), "client", ".properties"),
+                Files.readString(rootConfig).replaceFirst("(?m)^token=.*", "token=" + token.revealText()));
     }
 
     /** Returns the servers that hold the file. */
