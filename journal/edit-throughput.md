@@ -158,6 +158,9 @@ memory. The last two rows ran 14 minutes later, and their edit rates were 9 to 2
 | four, and reads by connection | 246,000 | 116,000 |
 | four, and both; chosen | 375,000 | 158,000 |
 
+On all 32 cores, with the logs on disk and twice as many files, the gain did not show: 244,000 and 228,000 stats/s, or 3.0
+and 2.7 times HDFS. The cause of the difference is unknown. One thread still serves every read.
+
 ## Left open
 
 - With 4 clients, `bench namespace` created and closed only 13,100 files per second on the VMs. That matches the client's

@@ -88,6 +88,10 @@ The feared cost of uncommon traps, a new leader that deoptimizes, did not show: 
 Reading and parsing entries are 1 of a replay's 12 CPU seconds, so they were not moved off the loop. Half of it is
 renames in the directory of a million files, which miss the cache at every step.
 
+On all 32 cores, `bench failover` then had its view after 22.6 s. The earlier 35.6 s were on 16, so the two do not
+measure the gain. A full log with TLS took 42.9 and 30.3 s. In the second start the image took 13 s, and the
+replay 17 s for 9 CPU seconds, because the loop also serves 11,500 connections. A third of the merging still ran in C1's code.
+
 ## Not tried
 
 - Replaying before the election, from a commit index stored in the log. It would save the 2 to 6 s that the leader waits
