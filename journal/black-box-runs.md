@@ -140,3 +140,5 @@ An independent check, made from the tests and the manuals.
 | `ModuleBoundaryTest` exempts `StreamLoopPool`, `76cef82` | As strict for every class that it covered. The class is new, and only two exempt classes name it. The simulator does not run it, so it depends on the tests with real threads |
 | `TestMember` keeps the boot id in a dropped request, `8de65a1` | As strict, but both versions were too weak: a request that should have no effect told its receiver of a restart, which `RolledBackMemberTest` means to hide from the leader. Sending no message (`160f4e7`) weakened `ReplicationTest`, because the transport error also suppresses the next heartbeats. A dropped request now repeats the boot id that its receiver last got |
 | `StalledDiskWriterTest`, `LargeClusterWriterTest`, `ReaderTest` and `AdminCommandTest`, up to `00a8a3c` | As strict: new cases and assertions, and an extracted method with the same limits |
+| `LocationTableTest`, `ImageDownloadTest`, `BackupRestoreTest` and two planted mistakes, up to `edf23c7` | As strict: new cases and assertions, and renamed calls with the same expectations |
+| modules build in parallel, `7c57554` | As strict: no test is skipped and no timeout changed |
