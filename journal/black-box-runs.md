@@ -142,3 +142,4 @@ An independent check, made from the tests and the manuals.
 | `StalledDiskWriterTest`, `LargeClusterWriterTest`, `ReaderTest` and `AdminCommandTest`, up to `00a8a3c` | As strict: new cases and assertions, and an extracted method with the same limits |
 | `LocationTableTest`, `ImageDownloadTest`, `BackupRestoreTest` and two planted mistakes, up to `edf23c7` | As strict: new cases and assertions, and renamed calls with the same expectations |
 | modules build in parallel, `7c57554` | As strict: no test is skipped and no timeout changed |
+| `OperatorDecisionTest`, `399346c` | Stricter: it keeps every assertion, and adds a refused token and the `tokens_suspended` alert |
