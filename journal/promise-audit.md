@@ -28,7 +28,7 @@ harness's. Empty and old disks were confined to two chunk servers and a minority
 | 3 | `3239288` | a cached log store with five servers, 11 min | 201 | 85,012 | passed |
 | 4 | `83b543e` | 3 × 22 min | 401-403 | 578,676 | passed |
 | 5 | `ad71a32` | 3 × 21 min | 501-503 | 505,076 | **failed**: violation 2, once, in file3 |
-| 6 | `399346c` | 3 × 20.7 min | 601-603 | 525,195 | passed |
+| 6 | `399346c` | 3 × 20.7 min | 601-603 | 525,195 | passed every check; [two wrong statuses](#a-get-returned-409-for-a-replaced-directory) were outside them |
 
 Run 6 followed the last fix, and was the only attempt at its commit. Its 25 histories span 58.5 of its 62 minutes; in the
 rest, the recording clients were killed or starting. Its checker also refuses [a file id of 0](black-box-runs.md#review-of-changed-tests-after-57e23fa).
@@ -54,6 +54,12 @@ failed with "file was deleted", and the gateway answered 404, although the path 
 A loop of overwrites and reads did not reproduce it, even with paused chunk servers. This did: kill all chunk servers, start
 a `GET`, and move another file over its path. The gateway now opens the path again, which `ReplacedDownloadTest` checks.
 It did not recur in run 6, but a race seen once in four runs needs that test as its evidence.
+
+### A GET returned 409 for a replaced directory
+
+The checker takes an unexpected HTTP status for a failed call, which says nothing about the state. A review of run 6's failed
+calls found two `GET`s that got 409. During each, other clients deleted the directory and created a file at its path. An atomic
+`GET` would have returned the listing, the file or 404. No wrong data was returned. This is not fixed in `399346c`.
 
 ### A revoked token could accept a loss of metadata
 
