@@ -119,7 +119,46 @@ Feeds of 32 KiB/s for 60 s on Q, one run each. HDFS builds a backlog while its J
   and grew another per written run, and ZGC, which collects every 3 s, let the heaps of two servers grow from 130 MiB to their
   maximum of 1.4 GiB. Peak MiB in `faults:500`, one run each: 7,101 before; 6,228 with the read buffer reused; 5,372 with the
   run buffer presized and reused too. One buffer per moved replica is still garbage. `SoftMaxHeapSize` was not tried: a
-  server whose live heap exceeded it would collect without a pause.
+  server whose live heap exceeded it would collect continuously.
+
+## Machine L, 399346c, in run order
+
+`steal` is in CPU seconds over the 16 cores. For most of the preceding hour the hypervisor had stolen 16 to 51% of the CPU time, so the
+alternation with the baseline ran on Q. There the baseline's generator was not patched, so its last measured second includes the closes.
+Time ran out for `files`, for HDFS's feeds and writes, and for the baseline's CPU time.
+
+The device does not always slow down after 25 GB, as [roll-over.md](roll-over.md#the-disk) assumed. It took 47, 34 and 35 GB
+without a slow second, and then slowed after 26 and 27 GB in the next two runs.
+
+```
+LeaseFS1 faults:500 passed wait=4.7/53.1/241.9 cpu=5.400+0.511 MiB=6318 chunks=14.686 kill-leader=42 lose-leader-host=10 pause-leader=9 kill-chunk-server=89 pause-chunk-server=183 cut-off-chunk-server=185 stall-disk=242 disk=17GB steal=14s
+9 9 42 9 12 18 13 10 9 7 10 9 8 10 7 8 10 8 7 10 9 7 10 6 6 9 7 7 9 8 7 9 8 7 9 8 6 9 7 6 9 9 5 8 5 5 8 6 5 7 8 6 7 89 6 6 9 13 11 9 8 12 20 12 10 183 47 13 57 16 11 10 10 10 10 10 12 10 10 10 9 23 9 8 7 8 14 15 185 57 10 12 40 41 10 57 10 12 15 14 243 142 41 14 11 11 15 13 12 15
+HDFS faults:500 passed wait=6.3/13295.6/17285.1 cpu=6.963+1.269 MiB=5756 chunks=0.000 kill-leader=451 lose-leader-host=3703 pause-leader=4317 kill-chunk-server=3228 pause-chunk-server=17285 disk=13GB steal=138s
+52 42 453 46 56 75 53 90 66 54 75 70 72 70 3703 2720 1958 971 77 62 101 119 80 63 100 68 75 66 81 68 4325 3621 2753 1769 774 83 66 49 57 63 61 83 61 59 68 58 57 53 45 53 59 61 89 3228 2310 1335 346 65 74 63 51 69 76 70 76 17302 17302 16318 15335 14352 13435 12452 11600 10617 9634 8651 7602 6619 5636 4620 3637 2638 1630 635 99 67 73 67
+LeaseFS small:7000 passed wait=17.4/25.9/83.5 cpu=0.372+0.150 MiB=3880 chunks=3.000 disk=47GB steal=117s
+83 32 29 32 28 59 30 30 30 32 40 29 34 28 32 37 31 28 28 29 34 29 32 29 32 38 31 31 28 30 33 36 31 30 30 30 32 30 31 29 30 33 28 28 26 37 41 31 31 30 36 36 33 31 31 32 34 28 36 31
+LeaseFS dense-faults:4900 passed wait=17.4/159.1/380.7 cpu=1.232+0.232 MiB=5434 chunks=9.888 kill-leader=69 lose-leader-host=37 pause-leader=30 kill-chunk-server=171 pause-chunk-server=316 cut-off-chunk-server=381 stall-disk=304 disk=34GB steal=67s
+33 69 42 45 42 28 26 29 28 37 26 31 32 28 29 30 29 28 26 24 27 171 172 79 78 39 36 34 52 40 37 301 317 53 38 35 60 34 28 29 28 381 248 47 31 37 61 35 28 35 33 305 291 77 27 40 46 35 32 28
+LeaseFS roll-over-ahead:4900 passed wait=17.2/61.6/326.7 cpu=1.367+0.248 MiB=5679 chunks=21.858 no-fault=152 kill-leader=67 pause-leader=66 kill-chunk-server=273 pause-chunk-server=327 disk=35GB steal=91s
+30 126 115 30 30 40 153 74 52 43 29 40 28 29 32 40 32 67 47 39 45 38 62 58 35 26 25 31 36 45 51 39 27 67 27 24 33 26 274 266 56 37 82 44 29 34 51 40 36 328 322 28 29 35 43 33 29 33 84 26
+LeaseFS roll-over-inline:4900 passed wait=19.3/1460.2/2213.9 cpu=1.253+0.239 MiB=5766 chunks=16.459 no-fault=1001 kill-leader=1465 pause-leader=1099 kill-chunk-server=514 pause-chunk-server=2214 disk=34GB,slow=15s,after=26GB,at=369MB/s steal=76s
+29 65 36 27 26 34 1004 334 60 84 31 28 32 29 27 33 27 1466 532 146 39 32 48 40 74 85 78 59 1106 113 34 41 26 25 32 28 27 27 226 514 97 37 25 39 31 28 48 350 247 344 1352 889 635 709 975 1057 1098 1073 1581 2228
+LeaseFS small:9000 passed wait=4505.6/15605.8/17563.6 cpu=0.305+0.169 MiB=5241 chunks=3.000 disk=58GB,slow=33s,after=27GB,at=502MB/s steal=95s
+57 34 30 31 44 31 26 31 54 27 27 31 45 40 30 30 44 32 27 26 29 26 27 27 34 516 1704 2654 5046 5898 6980 7602 8913 10224 11010 11665 13042 15139 15663 16581 17039 17433 17564 17564 17433 16908 16712 16122 15598 15073 14549 14025 13566 12976 12452 11928 11338 10551 9699 8716
+LeaseFS write-1 passed writex1=189MB/s,1440/s,0.0/22.6/290.0 disk=48GB steal=372s
+1 x 32k: 37 MB/s, 1143 syncs/s, worst write 2 ms
+6 x 32k: 197 MB/s, 5998 syncs/s, worst write 3 ms
+deleting every 256 MiB for 60 s, 6 x 4m: 1369 MB/s, 326 syncs/s, worst write 44 ms
+6 x 4m: 1800 MB/s, 429 syncs/s, worst write 54 ms
+MB/s per 2 s: 1830 1872 2139 2023 2130 2353 1270 484 683 2246 2405 2241
+LeaseFS write-16 passed writex16=471MB/s,3593/s,0.0/108.0/1759.2 disk=91GB,slow=2s,after=8GB,at=994MB/s steal=19s
+LeaseFS read passed readx16=21078MB/s,160815/s,0.0/2.0/29.1 readx1=3287MB/s,25079/s,0.0/0.7/20.8 disk=3GB steal=22s
+HDFS read passed readx16=12436MB/s,189751/s,0.0/1.8/44.2 readx1=1098MB/s,16748/s,0.0/0.6/11.9 disk=3GB,slow=3s,after=0GB,at=959MB/s steal=13s
+LeaseFS readers:500 passed wait=5.1/9.9/22.3 cpu=8.136+2.999 MiB=4089 chunks=4.378 follow=2.2/5.4/14.8 randomx16=1047MB/s,999/s,1.6/4.5/13.0 disk=5GB steal=14s
+11 17 11 22 9 15 11 17 18 14 11 8 12 15 10
+LeaseFS large:135 passed wait=6.4/16.0/27.4 cpu=19.198+2.141 MiB=3285 chunks=16.859 disk=30GB steal=16s
+21 27 22 26 18 21 21 24 17 19 24 22 13 25 20 13 17 15 15 17 15 13 17 21 16 22 14 12 17 12 14 13 12 11 18 22 10 14 13 16 14 12 12 13 17 13 15 22 15 21 14 13 13 24 19 20 17 16 16 26
+```
 
 ## Machine Q, a04ecd7
 
