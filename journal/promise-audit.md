@@ -59,7 +59,9 @@ It did not recur in run 6, but a race seen once in four runs needs that test as 
 
 The checker takes an unexpected HTTP status for a failed call, which says nothing about the state. A review of run 6's failed
 calls found two `GET`s that got 409. During each, other clients deleted the directory and created a file at its path. An atomic
-`GET` would have returned the listing, the file or 404. No wrong data was returned. This is not fixed in `399346c`.
+`GET` would have returned the listing, the file or 404. No wrong data was returned. The gateway now fetches the
+first page before it answers, and starts again if the path has become a file. `ReplacedDownloadTest` failed without that change.
+**The audit has not been repeated on separate machines since.**
 
 ### A revoked token could accept a loss of metadata
 

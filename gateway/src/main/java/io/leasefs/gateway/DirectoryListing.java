@@ -14,26 +14,38 @@ import org.eclipse.jetty.http.HttpStatus;
 final class DirectoryListing {
     private DirectoryListing() {}
 
-    static void sendListing(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+    /** Sends nothing and returns false if {@code path} is a file. */
+    static boolean trySendListing(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        ListingPage firstPage = client.listDirectoryPage(path, "", 0, false);
+        if (!firstPage.isDirectory()) {
+            return false;
+        }
         exchange.sendJson(HttpStatus.OK_200, json -> {
             json.writeStartObject();
             json.writeStringField("path", path);
             json.writeArrayFieldStart("entries");
-            String lastName = "";
-            ListingPage page;
-            do {
-                page = client.listDirectoryPage(path, lastName, 0, false);
-                if (!page.isDirectory()) {
-                    throw new HttpStatusException(HttpStatus.CONFLICT_409, path + " was replaced by a file");
-                }
+            for (ListingPage page = firstPage; ; page = fetchNextPage(client, path, page)) {
                 for (FileStatus entry : page.entries()) {
                     writeEntry(json, entry);
-                    lastName = entry.getName();
                 }
-            } while (page.hasMore());
+                if (!page.hasMore()) {
+                    break;
+                }
+            }
             json.writeEndArray();
             json.writeEndObject();
         });
+        return true;
+    }
+
+    private static ListingPage fetchNextPage(LeaseFsClient client, String path, ListingPage previousPage)
+            throws IOException {
+        ListingPage page =
+                client.listDirectoryPage(path, previousPage.entries().getLast().getName(), 0, false);
+        if (!page.isDirectory()) {
+            throw new HttpStatusException(HttpStatus.CONFLICT_409, path + " was replaced by a file");
+        }
+        return page;
     }
 
     private static void writeEntry(JsonGenerator json, FileStatus entry) throws IOException {

@@ -47,15 +47,28 @@ final class FileRequestHandler implements HttpServer.RequestHandler {
         ReadOptions options = ReadOptions.parseRequest(exchange);
         exchange.setHeader("Cache-Control", "private, no-cache");
         try {
-            sendCurrentFile(exchange, client, path, options);
-        } catch (LeaseFsException error) {
-            switch (error.getCode()) {
-                case IS_DIRECTORY -> DirectoryListing.sendListing(exchange, client, path);
-                case NOT_DIRECTORY ->
-                    throw new HttpStatusException(
-                            HttpStatus.NOT_FOUND_404, error.getFailure().getMessage());
-                default -> throw error;
+            while (!trySendPath(exchange, client, path, options)) {
+                // A file replaced the directory between the two steps.
             }
+        } catch (LeaseFsException error) {
+            if (error.getCode() == ErrorCode.NOT_DIRECTORY) {
+                throw new HttpStatusException(
+                        HttpStatus.NOT_FOUND_404, error.getFailure().getMessage());
+            }
+            throw error;
+        }
+    }
+
+    private boolean trySendPath(HttpExchange exchange, LeaseFsClient client, String path, ReadOptions options)
+            throws IOException {
+        try {
+            sendCurrentFile(exchange, client, path, options);
+            return true;
+        } catch (LeaseFsException error) {
+            if (error.getCode() == ErrorCode.IS_DIRECTORY) {
+                return DirectoryListing.trySendListing(exchange, client, path);
+            }
+            throw error;
         }
     }
 
