@@ -143,3 +143,5 @@ An independent check, made from the tests and the manuals.
 | `LocationTableTest`, `ImageDownloadTest`, `BackupRestoreTest` and two planted mistakes, up to `edf23c7` | As strict: new cases and assertions, and renamed calls with the same expectations |
 | modules build in parallel, `7c57554` | As strict: no test is skipped and no timeout changed |
 | `OperatorDecisionTest`, `399346c` | Stricter: it keeps every assertion, and adds a refused token and the `tokens_suspended` alert |
+| `ReplacedDownloadTest`, `1f54571` | Stricter, by reading only. The old case keeps its cluster, steps, 3 s delay and both assertions. The new case refuses any status but 200 and 404 during 100 replacements. It checks no body, would accept only 404s, and reaches the race by timing |
+| `TestMember` repeats the last boot id, `4a0943a` | As strict as all three earlier versions, by reading only. No assertion, timeout or predicate changed. A dropped request still has no body and hides a restart, and no longer causes the transport error that weakened `ReplicationTest`. The id is the last one sent, not received, or the current one if none was sent; the restart in `RolledBackMemberTest` stays hidden either way. The commit came from the audit's clone; a later session, which did not write it, made this review |

@@ -30,7 +30,7 @@ harness's. Empty and old disks were confined to two chunk servers and a minority
 | 5 | `ad71a32` | 3 × 21 min | 501-503 | 505,076 | **failed**: violation 2, once, in file3 |
 | 6 | `399346c` | 3 × 20.7 min | 601-603 | 525,195 | passed every check; [two wrong statuses](#a-get-returned-409-for-a-replaced-directory) were outside them |
 
-Run 6 followed the last fix, and was the only attempt at its commit. Its 25 histories span 58.5 of its 62 minutes; in the
+Run 6 followed every fix but the one for those statuses, and was the only attempt at its commit. Its 25 histories span 58.5 of its 62 minutes; in the
 rest, the recording clients were killed or starting. Its checker also refuses [a file id of 0](black-box-runs.md#review-of-changed-tests-after-57e23fa).
 
 Two `fault-test local` runs with TLS and every built-in fault, operator procedures included, passed: seed 301 at `3239288` with
@@ -62,6 +62,22 @@ calls found two `GET`s that got 409. During each, other clients deleted the dire
 `GET` would have returned the listing, the file or 404. No wrong data was returned. The gateway now fetches the
 first page before it answers, and starts again if the path has become a file. `ReplacedDownloadTest` failed without that change.
 **The audit has not been repeated on separate machines since.**
+
+One **local** run followed the fix, and was the only attempt: `audit-machine` on loopback at `5c88e6e`, seed 701, for 6 minutes,
+with TLS, all three interfaces, the log store and three metadata servers. It used 12 cores of a shared host and kept its data in
+tmpfs. Counted per process, it had 22 kills, 14 pauses and 5 empty or old disks, but no clock jumps, partitions or power loss.
+Its 102,494 operations had no violation. Netty again reported a leaked buffer in the load's process, which was not traced.
+
+Besides connection errors and timeouts, 11 HTTP calls failed with a status that the checker ignores. A single state explains each.
+
+| Status | Calls | State |
+|---|---|---|
+| 409 | 4 uploads | another client had recovered the lease, before or during the close |
+| 503, 504 | 4 reads or `HEAD`s and a forbidden call; 2 `DELETE`s | all metadata servers had been killed |
+
+None of the 941 answered listings got 409. **That is weak evidence for the fix**: only 9 overlapped both a removal and a file's
+creation at their path or an ancestor. In run 6, 2 of 144 such listings got 409, so the unfixed gateway would pass about 9 of 10
+such runs. The evidence is `ReplacedDownloadTest`.
 
 ### A revoked token could accept a loss of metadata
 
