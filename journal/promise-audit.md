@@ -66,7 +66,7 @@ first page before it answers, and starts again if the path has become a file. `R
 One **local** run followed the fix, and was the only attempt: `audit-machine` on loopback at `5c88e6e`, seed 701, for 6 minutes,
 with TLS, all three interfaces, the log store and three metadata servers. It used 12 cores of a shared host and kept its data in
 tmpfs. Counted per process, it had 22 kills, 14 pauses and 5 empty or old disks, but no clock jumps, partitions or power loss.
-Its 102,494 operations had no violation. Netty again reported a leaked buffer in the load's process, which was not traced.
+Its 102,494 operations had no violation. Netty again reported a leaked buffer from a writer with an emulated crash.
 
 Besides connection errors and timeouts, 11 HTTP calls failed with a status that the checker ignores. A single state explains each.
 
