@@ -141,6 +141,12 @@ the exception from a response on a closed network, which precedes that count's d
 The next long run, with TLS, was stopped after 1,062 s, because the host stole 34 to 53% of the CPU time. Its median was 70 to 260
 ms and its longest gap 477 ms. It had no election in those seconds, the log peaked at 309 MB, and the follower caught up in 205 s with one download.
 
+A full 20 minutes followed, with 8 cores per server and 8% stolen. The follower caught up in 41 s, and the longest gap
+meanwhile was 66 ms. The p99 was 37 ms. The median per-second p99 of 50 s windows was 13 to 19 ms before the outage, 20 to 30 ms
+during it, when every pause or slow sync of the remaining follower counts, and 31 to 33 ms in the last 150 s, beside a test
+suite. Six seconds had a gap above 100 ms. The leader, whose cores that suite shared, had collector pauses of up to 180 ms then. The
+gaps of 237 and 135 ms came before any pause above 50 ms. Other programs' writes to the disk are their suspected cause; syncs were not timed.
+
 ## Stat
 
 The loop was saturated, and spent 31% of its time on sending, two thirds of that on waking I/O threads. Reads ran in
