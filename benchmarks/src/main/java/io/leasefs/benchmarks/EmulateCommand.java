@@ -6,7 +6,7 @@ import io.leasefs.benchmarks.emulation.EmulatedWriters;
 import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
-import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;

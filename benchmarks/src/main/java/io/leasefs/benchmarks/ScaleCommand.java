@@ -6,7 +6,7 @@ import io.leasefs.benchmarks.scale.BackgroundBenchmark;
 import io.leasefs.benchmarks.scale.FailoverBenchmark;
 import io.leasefs.benchmarks.scale.ScaleSettings;
 import io.leasefs.cli.cluster.ClusterSettings;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

@@ -3,12 +3,13 @@ package io.leasefs.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.overview.OverviewCollector;
-import io.leasefs.metadata.raft.BackupFile;
-import io.leasefs.metadata.raft.GroupRestore;
-import io.leasefs.metadata.raft.MetadataDirectory;
-import io.leasefs.metadata.raft.RaftEditLog;
+import io.leasefs.metadata.raft.backup.BackupFile;
+import io.leasefs.metadata.raft.backup.GroupRestore;
+import io.leasefs.metadata.raft.consensus.RaftEditLog;
+import io.leasefs.metadata.raft.storage.MetadataDirectory;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;

@@ -2,6 +2,7 @@ package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.log.EditLog;

@@ -2,7 +2,7 @@ package io.leasefs.benchmarks.emulation;
 
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.MetadataRequest;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

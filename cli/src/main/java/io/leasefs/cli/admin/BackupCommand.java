@@ -1,8 +1,8 @@
 package io.leasefs.cli.admin;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.raft.BackupFile;
-import io.leasefs.metadata.raft.DurableFiles;
+import io.leasefs.metadata.raft.backup.BackupFile;
+import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.leasefs.cli.admin;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.MetadataNode;
-import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.security.NodeRole;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableMap;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.node.NodeConfigFiles;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;

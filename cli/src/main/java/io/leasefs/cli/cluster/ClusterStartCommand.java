@@ -1,7 +1,7 @@
 package io.leasefs.cli.cluster;
 
 import io.leasefs.chunkserver.store.StoreType;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

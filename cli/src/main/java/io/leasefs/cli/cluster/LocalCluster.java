@@ -10,7 +10,7 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.ClientConfig;
-import io.leasefs.metadata.raft.DurableFiles;
+import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;

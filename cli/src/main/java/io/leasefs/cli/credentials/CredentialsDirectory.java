@@ -6,7 +6,7 @@ import static io.leasefs.protocol.credentials.NodeCredentials.SECRETS_FILE_NAME;
 
 import com.google.common.io.MoreFiles;
 import io.leasefs.cli.common.PrivateFiles;
-import io.leasefs.metadata.raft.DurableFiles;
+import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.credentials.Certificates;
 import io.leasefs.protocol.credentials.NodeCredentials;

@@ -1,7 +1,7 @@
 package io.leasefs.cli.node;
 
 import io.leasefs.metadata.MetadataNode;
-import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.monitoring.MetadataMonitor;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;

@@ -1,7 +1,8 @@
 package io.leasefs.metadata.lifecycle;
 
-import io.leasefs.metadata.MetadataSettings;
-import io.leasefs.metadata.TrashSettings;
+import io.leasefs.metadata.alert.Alerts;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.Retention;
@@ -9,7 +10,6 @@ import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
 import io.leasefs.metadata.namespace.TreeMeasurement;
-import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.storage.ClusterSpace;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.wire.Edit;

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.lifecycle;
 
 import com.google.common.collect.Iterables;
-import io.leasefs.metadata.TrashSettings;
+import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;

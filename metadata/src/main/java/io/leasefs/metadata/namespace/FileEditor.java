@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.FormatMethod;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.FilePath;

@@ -9,11 +9,12 @@ package io.leasefs.metadata.raft;
  * @param reserveBytes free disk space, beyond the size of an image, below which a disk counts as nearly full;
  *     less on a small disk
  */
-record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long throttleBytes, long reserveBytes) {
+public record LogLimits(
+        long imageThresholdBytes, long imageThresholdEntryCount, long throttleBytes, long reserveBytes) {
     private static final int IMAGE_SIZE_DIVISOR = 12;
     private static final int THROTTLE_FACTOR = 4;
 
-    static LogLimits fromImageThreshold(long imageThresholdBytes) {
+    public static LogLimits fromImageThreshold(long imageThresholdBytes) {
         return new LogLimits(
                 imageThresholdBytes, 1_000_000, THROTTLE_FACTOR * imageThresholdBytes + (64 << 20), 64 << 20);
     }
@@ -24,7 +25,7 @@ record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long t
      * image, that holds at any size if the download is IMAGE_SIZE_DIVISOR times as fast as the log grows. A larger
      * threshold would lengthen the replay at a restart.
      */
-    LogLimits scaleToImage(long imageSizeBytes) {
+    public LogLimits scaleToImage(long imageSizeBytes) {
         long thresholdBytes = Math.max(imageThresholdBytes, imageSizeBytes / IMAGE_SIZE_DIVISOR);
         return new LogLimits(
                 thresholdBytes,
@@ -33,7 +34,7 @@ record LogLimits(long imageThresholdBytes, long imageThresholdEntryCount, long t
                 reserveBytes);
     }
 
-    long getSegmentSizeBytes() {
+    public long getSegmentSizeBytes() {
         return Math.min(imageThresholdBytes / 4, 64 << 20);
     }
 }

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * @param channelFactory opens a channel, which reconnects without backoff, to the member at an address
  * @param onFatalError must stop the member; any thread may call it
  */
-record MemberContext(
+public record MemberContext(
         String address,
         List<String> memberAddresses,
         Path dataDirectory,
@@ -24,13 +24,13 @@ record MemberContext(
         StorageDevice device,
         ImageVerifier imageVerifier,
         Consumer<Throwable> onFatalError) {
-    List<String> getPeerAddresses() {
+    public List<String> getPeerAddresses() {
         return memberAddresses.stream()
                 .filter(member -> !member.equals(address))
                 .toList();
     }
 
-    MemberContext withDevice(StorageDevice newDevice) {
+    public MemberContext withDevice(StorageDevice newDevice) {
         return new MemberContext(
                 address,
                 memberAddresses,
@@ -44,7 +44,7 @@ record MemberContext(
     }
 
     /** Creates daemon threads whose uncaught exceptions are fatal. */
-    ThreadFactory createThreadFactory(String name) {
+    public ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform()
                 .daemon()
                 .name(name + "-", 0)

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The operations of a member's disk whose failure the member must handle. */
-interface StorageDevice {
+public interface StorageDevice {
     StorageDevice LOCAL = new StorageDevice() {};
 
     default void syncLogSegment(FileChannel channel) throws IOException {

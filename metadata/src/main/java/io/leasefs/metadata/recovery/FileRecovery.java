@@ -1,7 +1,7 @@
 package io.leasefs.metadata.recovery;
 
-import static io.leasefs.metadata.report.Alerts.createAlert;
-import static io.leasefs.metadata.report.Alerts.joinNames;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;

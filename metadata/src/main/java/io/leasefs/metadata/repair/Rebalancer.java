@@ -1,6 +1,6 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.report.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.FileInode;

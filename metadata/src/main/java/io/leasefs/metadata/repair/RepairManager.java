@@ -1,14 +1,14 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.report.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
 
+import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.namespace.Namespace;
-import io.leasefs.metadata.report.Alerts;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
-import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReportStream;
-import io.leasefs.metadata.report.WorkQueue;
+import io.leasefs.metadata.work.PacedWork;
+import io.leasefs.metadata.work.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;

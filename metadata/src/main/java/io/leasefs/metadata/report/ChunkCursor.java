@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.protocol.ChunkId;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;

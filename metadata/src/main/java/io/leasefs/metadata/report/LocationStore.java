@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 
 /** The location table and the slots that it refers to. It can be filled with an image's files before the state exists. */

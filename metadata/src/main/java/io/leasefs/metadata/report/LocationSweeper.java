@@ -1,5 +1,8 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.location.FileLocations;
+import io.leasefs.metadata.location.LocationTable;
+import io.leasefs.metadata.work.WorkerTasks;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;

@@ -2,6 +2,8 @@ package io.leasefs.metadata.report;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import io.leasefs.metadata.location.SliceCursor;
+import io.leasefs.metadata.location.SliceQueue;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
@@ -291,10 +293,10 @@ public final class ReportReceiver {
         ServerState server = stream.getServer();
         server.isSliceInFlight = false;
         slicePuller.finishPull(stream);
-        if (cursor.reader.isMalformed()) {
+        if (cursor.isMalformed()) {
             rejectStream(stream, "a slice has an invalid varint or a chunk index above 2^31 - 1");
         }
-        stream.sealedDigest ^= cursor.digestChange;
+        stream.sealedDigest ^= cursor.getDigestChange();
         if (stream.isOpen && cursor.isAborted()) {
             // Recording a replica again changes neither the table nor the digest.
             stream.hasAbortedSlice = true;
@@ -305,8 +307,8 @@ public final class ReportReceiver {
             stream.heldMessages.addFirst(message);
             updateHeldBytes(stream, computeHeldBytes(message));
         } else if (stream.isOpen) {
-            applyReports(stream, cursor.unmatchedReplicas);
-            continueReport(stream, cursor.isLast, cursor.reader.getFileId());
+            applyReports(stream, cursor.getUnmatchedReplicas());
+            continueReport(stream, cursor.isLast(), cursor.getFileId());
         }
         sliceQueue.releaseCursor(cursor, slicePuller.getPullCount());
         drainMessages(server.getStream());

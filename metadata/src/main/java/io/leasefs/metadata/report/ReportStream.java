@@ -72,6 +72,10 @@ public final class ReportStream {
         return isResponsive() && isReportComplete && acceptedTerm.equals(term);
     }
 
+    public boolean isReportComplete() {
+        return isReportComplete;
+    }
+
     public boolean hasAcceptedTerm(LeaderTerm term) {
         return acceptedTerm.equals(term);
     }

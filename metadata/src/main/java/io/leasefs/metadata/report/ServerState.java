@@ -98,4 +98,8 @@ public final class ServerState implements PlacementCandidate {
     public void recordAssignment() {
         assignedReplicaCount++;
     }
+
+    public @Nullable ChunkServerRecord getRegistration() {
+        return registration;
+    }
 }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.location.FileLocations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * invalidates all locations that a stream reported without a list of them. A slot is reused only after a sweep that
  * began after its retirement has cleared it from the table.
  */
-final class SlotTable {
-    static final int NO_SLOT = 0;
+public final class SlotTable {
+    public static final int NO_SLOT = 0;
     private static final int MAX_SLOT = (1 << FileLocations.SLOT_BITS) - 1;
 
     private final List<@Nullable ReportStream> streamsBySlot = new ArrayList<>();

@@ -1,6 +1,6 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.LeaseClock;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.ExpiryClock;

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;

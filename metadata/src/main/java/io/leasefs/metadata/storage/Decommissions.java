@@ -1,6 +1,6 @@
 package io.leasefs.metadata.storage;
 
-import static io.leasefs.metadata.report.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;

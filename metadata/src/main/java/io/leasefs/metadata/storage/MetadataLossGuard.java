@@ -1,6 +1,6 @@
 package io.leasefs.metadata.storage;
 
-import io.leasefs.metadata.report.Alerts;
+import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.storage;
 
-import static io.leasefs.metadata.report.Alerts.createAlert;
-import static io.leasefs.metadata.report.Alerts.joinNames;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.wire.ChunkServerRecord;

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.overview.FlushTracker;
@@ -14,7 +15,6 @@ import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerDirectory;
-import io.leasefs.metadata.report.ServerMonitor;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;

@@ -2,19 +2,19 @@ package io.leasefs.metadata.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateListener;
 import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.LocationSweeper;
-import io.leasefs.metadata.report.PacedWork;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportReceiver;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;

@@ -2,7 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.wire.FileRecord;
 import java.util.Random;
 import java.util.stream.LongStream;

@@ -3,7 +3,7 @@ package io.leasefs.metadata.report;
 import static io.leasefs.metadata.namespace.StateDriver.createSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.storage.StorageManager;

@@ -2,7 +2,7 @@ package io.leasefs.verification.simulation;
 
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import java.time.Duration;
 
 /**

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.MetadataServer;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.leasefs.verification.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.leasefs.metadata.raft.RaftStorageFuzzer;
+import io.leasefs.metadata.raft.storage.RaftStorageFuzzer;
 import io.leasefs.protocol.transport.TransportFuzzer;
 import io.leasefs.verification.chunkserver.ChunkStorageFuzzer;
 import java.io.IOException;

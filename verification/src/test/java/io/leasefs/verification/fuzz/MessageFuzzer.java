@@ -7,7 +7,7 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.write.AsyncWriter;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;

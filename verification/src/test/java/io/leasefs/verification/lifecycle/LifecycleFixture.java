@@ -6,7 +6,7 @@ import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.write.AsyncWriter;
-import io.leasefs.metadata.TrashSettings;
+import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;

@@ -13,7 +13,7 @@ import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.metadata.MetadataNodeConfig;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;

@@ -6,7 +6,7 @@ import static io.leasefs.verification.scenario.Messages.matchCommand;
 import com.google.common.primitives.Bytes;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.write.AsyncWriter;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ListChunks;

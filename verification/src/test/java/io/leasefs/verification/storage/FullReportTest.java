@@ -3,7 +3,7 @@ package io.leasefs.verification.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.storage.StorageManager;

@@ -2,7 +2,7 @@ package io.leasefs.verification.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.metadata.MetadataSettings;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.storage.LeaderContext;

@@ -1,0 +1,27 @@
+package io.leasefs.metadata.alert;
+
+import io.leasefs.protocol.wire.Alert;
+import java.util.List;
+
+/** Builds alerts whose size does not depend on the size of the cluster. */
+public final class Alerts {
+    private static final int MAX_LISTED_NAMES = 10;
+
+    private Alerts() {}
+
+    public static Alert createAlert(String kind, String cause, String remedy) {
+        return Alert.newBuilder()
+                .setKind(kind)
+                .setCause(cause)
+                .setRemedy(remedy)
+                .build();
+    }
+
+    public static String joinNames(List<String> names) {
+        int listedCount = Math.min(names.size(), MAX_LISTED_NAMES);
+        String listedNames = String.join(", ", names.subList(0, listedCount));
+        return listedCount == names.size()
+                ? listedNames
+                : listedNames + " and " + (names.size() - listedCount) + " more";
+    }
+}

@@ -1,0 +1,61 @@
+package io.leasefs.metadata.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.protocol.config.Addresses;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The configuration of one metadata server process.
+ *
+ * @param address this member's {@code host:port}, spelled as in {@code memberAddresses}
+ * @param memberAddresses every member of the group, this one included
+ * @param imageThresholdBytes the log bytes after which this member writes a new image
+ */
+public record MetadataNodeConfig(
+        String clusterId,
+        String address,
+        List<String> memberAddresses,
+        Path dataDirectory,
+        MetadataSettings settings,
+        long imageThresholdBytes) {
+    public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 128 << 20;
+
+    public MetadataNodeConfig {
+        memberAddresses = validateMembers(memberAddresses);
+        checkArgument(!clusterId.isBlank(), "cluster id must not be blank");
+        checkArgument(
+                memberAddresses.contains(address),
+                "address %s is not one of the metadata addresses %s",
+                address,
+                memberAddresses);
+        checkArgument(
+                imageThresholdBytes >= 1 << 10 && imageThresholdBytes <= 64L << 30,
+                "image threshold must be between 1KiB and 64GiB, got %s bytes",
+                imageThresholdBytes);
+    }
+
+    public MetadataNodeConfig(
+            String clusterId,
+            String address,
+            List<String> memberAddresses,
+            Path dataDirectory,
+            MetadataSettings settings) {
+        this(clusterId, address, memberAddresses, dataDirectory, settings, DEFAULT_IMAGE_THRESHOLD_BYTES);
+    }
+
+    /** Returns a copy of {@code memberAddresses}, or throws {@link IllegalArgumentException}. */
+    public static List<String> validateMembers(List<String> memberAddresses) {
+        checkArgument(
+                Set.of(1, 3, 5).contains(memberAddresses.size()),
+                "a metadata group has 1, 3 or 5 members, got %s",
+                memberAddresses);
+        checkArgument(
+                Set.copyOf(memberAddresses).size() == memberAddresses.size(),
+                "metadata addresses must be distinct, got %s",
+                memberAddresses);
+        return memberAddresses.stream().map(Addresses::validateAddress).toList();
+    }
+}

@@ -1,0 +1,54 @@
+package io.leasefs.metadata.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.protocol.Packets;
+import java.time.Duration;
+
+/**
+ * Cluster policy. It takes effect while this server leads, so every metadata server should have the same values.
+ *
+ * @param chunkSizeBytes the most bytes that a writer puts in one chunk
+ * @param leaseTimeout lease clock time after which a silent session's leases are recovered
+ * @param deadServerTimeout lease clock time after which a silent chunk server is declared dead
+ * @param partitionHoldTimeout replaces {@code deadServerTimeout} while many servers are silent at once
+ */
+public record MetadataSettings(
+        long chunkSizeBytes,
+        Duration leaseTimeout,
+        Duration deadServerTimeout,
+        Duration partitionHoldTimeout,
+        TrashSettings trash) {
+    public static final long MIN_CHUNK_SIZE_BYTES = 64 << 10;
+    public static final long MAX_CHUNK_SIZE_BYTES = Packets.MAX_CHUNK_BYTES;
+
+    public static final MetadataSettings DEFAULT =
+            new MetadataSettings(64 << 20, Duration.ofSeconds(30), Duration.ofMinutes(5), Duration.ofMinutes(30));
+
+    public MetadataSettings {
+        checkArgument(
+                chunkSizeBytes >= MIN_CHUNK_SIZE_BYTES && chunkSizeBytes <= MAX_CHUNK_SIZE_BYTES,
+                "chunk size must be between 64KiB and 1GiB, got %s bytes",
+                chunkSizeBytes);
+        checkTimeout("lease timeout", leaseTimeout);
+        checkTimeout("dead server timeout", deadServerTimeout);
+        checkTimeout("partition hold timeout", partitionHoldTimeout);
+    }
+
+    public MetadataSettings(
+            long chunkSizeBytes, Duration leaseTimeout, Duration deadServerTimeout, Duration partitionHoldTimeout) {
+        this(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, TrashSettings.DEFAULT);
+    }
+
+    public MetadataSettings withTrash(TrashSettings newTrash) {
+        return new MetadataSettings(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash);
+    }
+
+    private static void checkTimeout(String name, Duration timeout) {
+        checkArgument(
+                timeout.compareTo(Duration.ofSeconds(1)) >= 0 && timeout.compareTo(Duration.ofDays(30)) <= 0,
+                "%s must be between 1s and 30d, got %s ms",
+                name,
+                timeout.toMillis());
+    }
+}

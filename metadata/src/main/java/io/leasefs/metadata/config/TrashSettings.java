@@ -1,0 +1,25 @@
+package io.leasefs.metadata.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * How long deleted files can be restored.
+ *
+ * @param period the time after which an entry is purged
+ * @param maxFileCount bounds the memory of the trash: an entry is purged early once more files and directories than
+ *     this were deleted after it
+ */
+public record TrashSettings(Duration period, long maxFileCount) {
+    public static final TrashSettings DEFAULT = new TrashSettings(Duration.ofDays(1), 1_000_000);
+
+    public TrashSettings {
+        checkArgument(!period.isNegative(), "trash period must not be negative, got %s ms", period.toMillis());
+        checkArgument(maxFileCount >= 2, "trash max files must be at least 2, got %s", maxFileCount);
+    }
+
+    public TrashSettings withPeriod(Duration newPeriod) {
+        return new TrashSettings(newPeriod, maxFileCount);
+    }
+}

@@ -1,0 +1,110 @@
+package io.leasefs.metadata.raft.consensus;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.Maps;
+import com.google.protobuf.Message;
+import io.leasefs.metadata.raft.MemberContext;
+import io.leasefs.metadata.raft.transport.PeerChannel;
+import io.leasefs.metadata.raft.transport.RestartTracker;
+import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.metadata.wire.ProbeResponse;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A member's outbound requests, filtered by its vote gate, and their responses. Any thread may send. */
+final class PeerTransport implements AutoCloseable {
+    private static final long PROBE_TIMEOUT_MILLIS = 2000;
+    private static final long CONFIRMATION_TIMEOUT_MILLIS = 20;
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private final VoteGate gate;
+    private final QuorumFilter quorumFilter;
+    private final PreVoteArbiter arbiter;
+    private final Function<String, PeerChannel> channelFactory;
+    private final Map<String, PeerChannel> channelsByAddress = new HashMap<>();
+    private boolean isClosed;
+
+    PeerTransport(
+            MemberContext context,
+            VoteGate gate,
+            PreVoteArbiter arbiter,
+            RestartTracker restartTracker,
+            QuorumFilter quorumFilter) {
+        this.quorumFilter = quorumFilter;
+        this.arbiter = arbiter;
+        this.gate = gate;
+        channelFactory = address -> new PeerChannel(context.channelFactory().apply(address), restartTracker);
+    }
+
+    private synchronized @Nullable PeerChannel findChannel(String address) {
+        return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
+    }
+
+    /** Closes the channels to the selected addresses. A later request opens one again. */
+    void closeChannels(Predicate<String> isSelected) {
+        List<PeerChannel> removedChannels;
+        synchronized (this) {
+            Map<String, PeerChannel> otherChannels = Maps.filterKeys(channelsByAddress, isSelected::test);
+            removedChannels = List.copyOf(otherChannels.values());
+            otherChannels.clear();
+        }
+        removedChannels.forEach(PeerChannel::closeChannel);
+    }
+
+    CompletableFuture<Message> sendRequest(String address, Message request, long timeoutMillis) {
+        PeerChannel channel = findChannel(address);
+        if (channel == null) {
+            return CompletableFuture.failedFuture(new IOException("the member has stopped"));
+        }
+        // A member that cannot win an election has no leader's requests to send, so only votes need the gate.
+        if (request instanceof RequestVoteRequest vote && !gate.allowsVoteRequest(vote)) {
+            return CompletableFuture.failedFuture(new IOException("the vote gate forbids this candidacy"));
+        }
+        if (request instanceof RequestVoteRequest vote
+                && vote.getPreVote()
+                && !arbiter.tryStartCandidacy(vote.getServerId(), LogPosition.fromCandidate(vote), System.nanoTime())) {
+            return CompletableFuture.failedFuture(new IOException("this member supports another candidate"));
+        }
+        return sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
+    }
+
+    private CompletableFuture<Message> sendUntilAdmitted(
+            String address, PeerChannel channel, Message request, long timeoutMillis, int attemptCount) {
+        long epoch = quorumFilter.recordRequest(request);
+        return channel.sendRequest(request, timeoutMillis).thenCompose(response -> {
+            if (quorumFilter.admitResponse(address, request, epoch, response)) {
+                return CompletableFuture.completedFuture(response.body());
+            }
+            if (attemptCount == MAX_ATTEMPT_COUNT) {
+                return CompletableFuture.failedFuture(new IOException("members %s may have forgotten an undecided grant"
+                        .formatted(quorumFilter.getUnconfirmedPeers())));
+            }
+            return CompletableFuture.allOf(quorumFilter.getUnconfirmedPeers().stream()
+                            .map(this::probePeer)
+                            .toArray(CompletableFuture<?>[]::new))
+                    .orTimeout(CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> sendUntilAdmitted(address, channel, request, timeoutMillis, attemptCount + 1));
+        });
+    }
+
+    CompletableFuture<ProbeResponse> probePeer(String address) {
+        return sendRequest(address, ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
+                .thenApply(ProbeResponse.class::cast);
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            isClosed = true;
+        }
+        closeChannels(_ -> true);
+    }
+}

@@ -1,0 +1,315 @@
+package io.leasefs.metadata.raft.consensus;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Utils;
+import io.leasefs.metadata.alert.Alerts;
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.raft.MemberContext;
+import io.leasefs.metadata.raft.jraft.MemberNode;
+import io.leasefs.metadata.raft.jraft.RaftInternals;
+import io.leasefs.metadata.raft.storage.DiskReserve;
+import io.leasefs.metadata.raft.storage.StoredState;
+import io.leasefs.metadata.raft.transport.RestartTracker;
+import io.leasefs.metadata.wire.ProbeResponse;
+import io.leasefs.protocol.Memberships;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running JRaft node with its storage, transport and vote gate, and the thread that does their periodic work. */
+final class RaftMember implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(RaftMember.class);
+    private static final String GROUP_ID = "metadata";
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+    private static final int HANDOVER_INTERVAL_ROUND_COUNT = 20;
+
+    private final MemberContext context;
+    private final StoredState state;
+    private final VoteGate gate;
+    private final PreVoteArbiter arbiter = new PreVoteArbiter(System.nanoTime());
+    private final RestartTracker restartTracker = new RestartTracker();
+    private final PeerTransport transport;
+    private final ImageScheduler imageScheduler;
+    private final AdmissionControl admissionControl;
+    private final StateMachineBridge bridge;
+    private final NodeImpl node;
+    private final LogManager logManager;
+    private final GroupAdministrator administrator;
+    private final ScheduledExecutorService maintenanceThread;
+    private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
+    private volatile Membership membership;
+    private volatile LongSupplier commitIndex = () -> 0;
+    private long roundCount;
+
+    /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
+    RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
+        this.context = context;
+        var reserve = new DiskReserve(context);
+        state = StoredState.openState(context.withDevice(reserve), stateMachine);
+        gate = new VoteGate(context.address(), state.getCondition());
+        transport = new PeerTransport(
+                context,
+                gate,
+                arbiter,
+                restartTracker,
+                new QuorumFilter(() -> commitIndex.getAsLong(), this::isLoggedMember));
+        imageScheduler = new ImageScheduler(context, state.getImageStore());
+        admissionControl = new AdmissionControl(context, reserve, imageScheduler);
+        admissionControl.measureDiskSpace();
+        bridge = new StateMachineBridge(context, stateMachine, state, imageScheduler);
+        maintenanceThread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-maintenance"));
+        PeerId peerId = PeerId.parsePeer(context.address());
+        NodeManager.getInstance().addAddress(peerId.getEndpoint());
+        node = new MemberNode(GROUP_ID, peerId);
+        // A member whose log names only itself is elected without a request, first within init. A refill can end at
+        // such a membership of the past, so the member's own vote must pass the gate too.
+        state.getTermFile()
+                .setVoteFilter((_, candidate) ->
+                        !candidate.equals(peerId) || context.getPeerAddresses().isEmpty());
+        var options = new MemberOptions(context, state, bridge, transport);
+        if (!node.init(options)) {
+            throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
+        }
+        // JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit.
+        logManager = (LogManager) RaftInternals.readField(node, "logManager");
+        // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
+        commitIndex = ((BallotBox) RaftInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
+        administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
+        membership = readLoggedMembership();
+        List<String> storedMembers = Memberships.listAddresses(membership);
+        gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
+        state.getTermFile()
+                .setVoteFilter((term, candidate) ->
+                        !candidate.equals(peerId) || gate.allowsVoteRequest(false, term, getLastPosition(false)));
+        if (!state.isIncomplete() && contradictsConfiguration(storedMembers)) {
+            close();
+            throw new IOException(
+                    "data directory %s belongs to the group %s, not to the metadata addresses %s. If that group is current, set metadata.addresses to it; otherwise start with --format on an empty directory."
+                            .formatted(
+                                    context.dataDirectory(),
+                                    String.join(",", storedMembers),
+                                    context.memberAddresses()));
+        }
+    }
+
+    /** A sole member elects itself without a probe, so its directory must not date from before the group grew. */
+    private boolean contradictsConfiguration(List<String> storedMembers) {
+        if (storedMembers.equals(List.of(context.address()))) {
+            return !context.getPeerAddresses().isEmpty();
+        }
+        return Collections.disjoint(storedMembers, context.memberAddresses());
+    }
+
+    /** Lets the member lead, once the state machine can reach it through the edit log, and starts to probe. */
+    void activateMember() {
+        bridge.allowLeadership();
+        maintenanceThread.scheduleWithFixedDelay(
+                this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var watchdog = new ElectionWatchdog(() -> RaftInternals.handleElectionTimeout(node));
+        maintenanceThread.scheduleWithFixedDelay(
+                () -> checkLeaderSilence(watchdog), 0, ElectionWatchdog.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkLeaderSilence(ElectionWatchdog watchdog) {
+        try {
+            watchdog.checkSilence(RaftInternals.getLastLeaderContactMillis(node), Utils.monotonicMs());
+        } catch (RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
+    }
+
+    NodeImpl getNode() {
+        return node;
+    }
+
+    VoteGate getGate() {
+        return gate;
+    }
+
+    RestartTracker getRestartTracker() {
+        return restartTracker;
+    }
+
+    PreVoteArbiter getArbiter() {
+        return arbiter;
+    }
+
+    AdmissionControl getAdmissionControl() {
+        return admissionControl;
+    }
+
+    String getLeaderAddress() {
+        return bridge.getLeaderAddress();
+    }
+
+    ProbeResponse answerProbe() {
+        return gate.createResponse(state.getTerm(), getLastPosition(false))
+                .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .setMembership(gate.getLatestMembership(readLoggedMembership()))
+                .build();
+    }
+
+    GroupAdministrator getAdministrator() {
+        return administrator;
+    }
+
+    /** Returns the latest known membership, as the same instance until it changes. */
+    Membership getMembership() {
+        return membership;
+    }
+
+    void requestImageVerification() {
+        imageScheduler.requestVerification();
+    }
+
+    /** Adds this member's state to {@code status}, without waiting for any of JRaft's locks. */
+    void describeMember(MetadataServerStatus.Builder status) {
+        status.setIsLeader(bridge.isLeader())
+                .setLeaderAddress(bridge.getLeaderAddress())
+                .setTerm(state.getTerm())
+                .setAppliedIndex(bridge.getAppliedIndex());
+        if (status.getLeaderAddress().isEmpty()) {
+            gate.findAlert(lastSeenPosition).ifPresent(status::addAlerts);
+        }
+        status.addAllAlerts(admissionControl.getAlerts());
+        imageScheduler.describeImage(status.setLogBytes(state.getLog().getSizeBytes()));
+        List<String> members = membership.getAddressesList();
+        if (!members.contains(context.address())) {
+            status.addAlerts(Alerts.createAlert(
+                    "not_a_member",
+                    "Metadata server %s is not one of the members %s.".formatted(context.address(), members),
+                    "Add it with `leasefs admin set-members`, or stop it."));
+        } else if (!Set.copyOf(members).equals(Set.copyOf(context.memberAddresses()))) {
+            status.addAlerts(
+                    Alerts.createAlert(
+                            "members_differ",
+                            "Metadata server %s started with the metadata.addresses %s, and the members are %s."
+                                    .formatted(context.address(), context.memberAddresses(), members),
+                            "Run `leasefs admin set-members`, or correct metadata.addresses in the files of all nodes and clients and restart this server."));
+        }
+    }
+
+    /** Returns the last membership in the log or the image, and the configured one if both are empty. */
+    private Membership readLoggedMembership() {
+        ConfigurationEntry entry = logManager.checkAndSetConfiguration(new ConfigurationEntry());
+        if (entry.isEmpty()) {
+            return createConfiguredMembership();
+        }
+        Membership.Builder logged = Membership.newBuilder()
+                .setTerm(entry.getId().getTerm())
+                .setIndex(entry.getId().getIndex());
+        entry.getConf().forEach(peer -> logged.addAddresses(peer.getEndpoint().toString()));
+        entry.getOldConf()
+                .forEach(peer -> logged.addOldAddresses(peer.getEndpoint().toString()));
+        return logged.build();
+    }
+
+    private Membership createConfiguredMembership() {
+        return Membership.newBuilder()
+                .addAllAddresses(context.memberAddresses())
+                .build();
+    }
+
+    private boolean isLoggedMember(String address) {
+        return Memberships.listAddresses(readLoggedMembership()).contains(address);
+    }
+
+    private void refreshMembership() {
+        Membership latest = gate.getLatestMembership(readLoggedMembership());
+        if (!latest.equals(membership)) {
+            List<String> oldAddresses = Memberships.listAddresses(membership);
+            List<String> newAddresses = Memberships.listAddresses(latest);
+            membership = latest;
+            // A server that is being added is in neither list, and may have a probe or an image installation running.
+            transport.closeChannels(address -> oldAddresses.contains(address) && !newAddresses.contains(address));
+        }
+    }
+
+    private LogPosition getLastPosition(boolean waitsForSync) {
+        LogId id = logManager.getLastLogId(waitsForSync);
+        return new LogPosition(id.getTerm(), id.getIndex());
+    }
+
+    private void runMaintenance() {
+        try {
+            lastSeenPosition = getLastPosition(false);
+            refreshMembership();
+            if (!gate.isOpen()) {
+                probePeers();
+            }
+            if (state.isIncomplete() && gate.isCaughtUp(state.getTerm(), getLastPosition(true))) {
+                state.markComplete();
+            }
+            if (admissionControl.hasSpaceForImage()) {
+                imageScheduler.startImageIfDue(node);
+            }
+            state.getLog().purgeSegments();
+            admissionControl.measureDiskSpace();
+            if (++roundCount % HANDOVER_INTERVAL_ROUND_COUNT == 0
+                    && bridge.isLeader()
+                    && !admissionControl.hasDiskSpace()) {
+                handOverLeadership();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
+    }
+
+    /** Includes the configured addresses, because all members that an old disk names may have been replaced. */
+    private void probePeers() {
+        gate.finishRound();
+        Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
+                .distinct()
+                .filter(peer -> !peer.equals(context.address()))
+                .forEach(peer -> transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response)));
+    }
+
+    /** Transfers the leadership to the first peer that reports free space. */
+    private void handOverLeadership() {
+        for (String peer : membership.getAddressesList()) {
+            if (!peer.equals(context.address())) {
+                Thread.startVirtualThread(() -> tryHandOverTo(peer));
+            }
+        }
+    }
+
+    private void tryHandOverTo(String peer) {
+        try {
+            administrator.transferLeadership(peer);
+            logger.warn("The disk is nearly full; handing leadership to {}", peer);
+        } catch (LeaseFsException error) {
+            logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());
+        }
+    }
+
+    /** Stops the node. The event loop must still run. */
+    @Override
+    public void close() {
+        maintenanceThread.close();
+        bridge.forbidLeadership();
+        var shutdown = new CompletableFuture<Status>();
+        node.shutdown(shutdown::complete);
+        shutdown.join();
+        imageScheduler.close();
+        transport.close();
+    }
+}

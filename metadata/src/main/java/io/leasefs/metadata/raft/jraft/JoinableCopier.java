@@ -1,0 +1,43 @@
+package io.leasefs.metadata.raft.jraft;
+
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A snapshot download whose {@link #join} waits for its thread even after a cancellation. JRaft's returns at once,
+ * although the thread may still write, rename or delete the temporary directory that the next snapshot uses.
+ */
+public class JoinableCopier extends LocalSnapshotCopier {
+    private final String groupId;
+    private final Semaphore copyPermit = new Semaphore(1);
+
+    public JoinableCopier(String groupId) {
+        this.groupId = groupId;
+    }
+
+    @Override
+    public void start() {
+        RaftInternals.writeField(
+                LocalSnapshotCopier.class, this, "future", ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
+    }
+
+    @Override
+    public void join() throws InterruptedException {
+        super.join();
+        copyPermit.acquire();
+        copyPermit.release();
+    }
+
+    private void copySnapshot() {
+        copyPermit.acquireUninterruptibly();
+        try {
+            // A cancellation sets the error first, so a task that gets the permit after join does nothing.
+            if (isOk()) {
+                RaftInternals.invokeMethod(LocalSnapshotCopier.class, this, "startCopy");
+            }
+        } finally {
+            copyPermit.release();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.leasefs.metadata.raft.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.leasefs.protocol.Crc32c;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations whose effect survives a power loss once they return. */
+public final class DurableFiles {
+    static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final int MAX_CHECKSUMMED_FILE_BYTES = 1 << 16;
+
+    private DurableFiles() {}
+
+    /** Syncs a file or a directory. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    static void syncParent(Path path) throws IOException {
+        syncPath(path.toAbsolutePath().resolveSibling("."));
+    }
+
+    public static void renamePath(Path source, Path target) throws IOException {
+        Files.move(source, target, ATOMIC_MOVE);
+        syncParent(target);
+    }
+
+    /** Deletes a file or a directory tree, if it exists. */
+    public static void deletePath(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+            syncParent(path);
+        }
+    }
+
+    /** Returns the entries of {@code directory}, sorted by name. */
+    public static List<Path> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.sorted().toList();
+        }
+    }
+
+    /** Replaces the content of {@code file} atomically. */
+    static void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+        Files.write(temporaryFile, content);
+        syncPath(temporaryFile);
+        renamePath(temporaryFile, file);
+    }
+
+    /** Replaces {@code file} with the CRC32C of {@code payload}, followed by {@code payload}. */
+    static void writeChecksummedFile(Path file, byte[] payload) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + payload.length);
+        content.putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload))).put(payload);
+        replaceFile(file, content.array());
+    }
+
+    static byte[] readChecksummedFile(Path file) throws IOException {
+        long sizeBytes = Files.size(file);
+        if (sizeBytes <= Integer.BYTES || sizeBytes > MAX_CHECKSUMMED_FILE_BYTES) {
+            throw new IOException("%s has an invalid size of %d bytes".formatted(file, sizeBytes));
+        }
+        byte[] content = Files.readAllBytes(file);
+        ByteBuffer buffer = ByteBuffer.wrap(content);
+        if (buffer.getInt() != Crc32c.computeChecksum(buffer)) {
+            throw new IOException("%s fails its checksum".formatted(file));
+        }
+        return Arrays.copyOfRange(content, Integer.BYTES, content.length);
+    }
+}

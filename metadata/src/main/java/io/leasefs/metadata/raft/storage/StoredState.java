@@ -1,0 +1,213 @@
+package io.leasefs.metadata.raft.storage;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import io.leasefs.metadata.log.UnsupportedFormatException;
+import io.leasefs.metadata.raft.MemberContext;
+import io.leasefs.metadata.raft.RaftSettings;
+import io.leasefs.metadata.wire.ProbeResponse.Condition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's verified term, log and image, as the services that JRaft runs on.
+ *
+ * <p>State that fails verification is moved aside and replaced by an empty one. A marker file makes an empty state
+ * count as incomplete, across restarts, until the member has caught up with its vote gate.
+ */
+public final class StoredState implements JRaftServiceFactory {
+    private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
+    private static final String STATE_DIRECTORY = "raft";
+    private static final String DAMAGED_DIRECTORY = "damaged";
+    private static final String IMPORT_DIRECTORY = "import";
+    private static final String MARKER_FILE = "incomplete";
+    private static final String TERM_FILE = "term";
+    private static final String LOG_DIRECTORY = "log";
+    private static final String IMAGE_DIRECTORY = "images";
+
+    private final Path directory;
+    private final TermFile termFile;
+    private final ImageStore imageStore;
+    private final SegmentLog log;
+    private final Optional<Path> latestSnapshot;
+    private @Nullable Runnable initialImageInstaller;
+    private volatile boolean isIncomplete;
+
+    private StoredState(Path directory, MemberContext context, LogStateMachine stateMachine) throws IOException {
+        this.directory = directory;
+        isIncomplete = Files.exists(directory.resolve(MARKER_FILE));
+        termFile = new TermFile(directory.resolve(TERM_FILE), context.onFatalError());
+        imageStore = new ImageStore(
+                directory.resolve(IMAGE_DIRECTORY), RaftSettings.createRaftOptions(), context.imageVerifier());
+        latestSnapshot = imageStore.findLatestSnapshot();
+        long imageIndex = 0;
+        if (latestSnapshot.isPresent()) {
+            Path snapshot = latestSnapshot.get();
+            imageIndex = ImageStore.readPosition(snapshot).getLastIncludedIndex();
+            if (imageIndex != ImageStore.parseSnapshotIndex(snapshot)) {
+                throw new IOException("%s holds the image of log index %d".formatted(snapshot, imageIndex));
+            }
+            try (InputStream input = ImageStore.openImage(snapshot)) {
+                initialImageInstaller = stateMachine.readImage(input);
+            }
+        }
+        log = new SegmentLog(
+                directory.resolve(LOG_DIRECTORY),
+                context.limits().getSegmentSizeBytes(),
+                context.device(),
+                context.onFatalError());
+        long firstIndex = log.getFirstLogIndex();
+        if (firstIndex > imageIndex + 1) {
+            log.shutdown();
+            throw new IOException(
+                    "the log starts at index %d, but the image ends at index %d".formatted(firstIndex, imageIndex));
+        }
+    }
+
+    /** Opens the state in the member's data directory. Only a member without peers refuses damaged state. */
+    public static StoredState openState(MemberContext context, LogStateMachine stateMachine) throws IOException {
+        Path directory = context.dataDirectory().resolve(STATE_DIRECTORY);
+        if (!Files.exists(directory)) {
+            createEmptyState(directory);
+        }
+        StoredState state;
+        try {
+            state = new StoredState(directory, context, stateMachine);
+        } catch (UnsupportedFormatException e) {
+            throw new IOException(
+                    "cannot load %s: %s. Run the release that wrote it.".formatted(directory, e.getMessage()), e);
+        } catch (IOException e) {
+            if (context.getPeerAddresses().isEmpty()) {
+                throw new IOException(
+                        "%s is damaged, and there is no other member to refill it: %s".formatted(directory, e), e);
+            }
+            logger.error("Replacing the damaged state in {} with an empty one: {}", directory, e.toString());
+            quarantineState(directory);
+            createEmptyState(directory);
+            state = new StoredState(directory, context, stateMachine);
+        }
+        if (state.latestSnapshot.isPresent()) {
+            state.imageStore.rebuildFileTable(state.latestSnapshot.get());
+        }
+        return state;
+    }
+
+    /** Keeps one damaged copy. A partial refill never replaces the complete copy that preceded it. */
+    private static void quarantineState(Path directory) throws IOException {
+        Path damagedDirectory = directory.resolveSibling(DAMAGED_DIRECTORY);
+        if (Files.exists(directory.resolve(MARKER_FILE)) && Files.exists(damagedDirectory)) {
+            DurableFiles.deletePath(getTemporaryDirectory(directory));
+            DurableFiles.renamePath(directory, getTemporaryDirectory(directory));
+        } else {
+            DurableFiles.deletePath(damagedDirectory);
+            DurableFiles.renamePath(directory, damagedDirectory);
+        }
+    }
+
+    private static void createEmptyState(Path directory) throws IOException {
+        Path temporaryDirectory = getTemporaryDirectory(directory);
+        DurableFiles.deletePath(temporaryDirectory);
+        Files.createDirectories(temporaryDirectory.resolve(LOG_DIRECTORY));
+        Files.createDirectory(temporaryDirectory.resolve(IMAGE_DIRECTORY));
+        Files.createFile(temporaryDirectory.resolve(MARKER_FILE));
+        TermFile.writeFile(temporaryDirectory.resolve(TERM_FILE), 0, PeerId.emptyPeer());
+        DurableFiles.renamePath(temporaryDirectory, directory);
+    }
+
+    /** Creates a complete state that consists of one image. Refuses a data directory that has a state. */
+    public static void createStateFromImage(Path dataDirectory, SnapshotMeta position, FrozenImage image)
+            throws IOException {
+        Path directory = dataDirectory.resolve(STATE_DIRECTORY);
+        if (Files.exists(directory)) {
+            throw new IOException("data directory %s already holds metadata".formatted(dataDirectory));
+        }
+        Path importDirectory = dataDirectory.resolve(IMPORT_DIRECTORY);
+        DurableFiles.deletePath(importDirectory);
+        createEmptyState(importDirectory);
+        ImageStore.createSnapshot(importDirectory.resolve(IMAGE_DIRECTORY), position, image);
+        TermFile.writeFile(importDirectory.resolve(TERM_FILE), position.getLastIncludedTerm(), PeerId.emptyPeer());
+        DurableFiles.deletePath(importDirectory.resolve(MARKER_FILE));
+        DurableFiles.renamePath(importDirectory, directory);
+    }
+
+    private static Path getTemporaryDirectory(Path directory) {
+        return directory.resolveSibling(STATE_DIRECTORY + DurableFiles.TEMPORARY_SUFFIX);
+    }
+
+    /** Returns how far this state can be trusted before the vote gate opens. */
+    public Condition getCondition() {
+        if (!isIncomplete) {
+            return Condition.UNVERIFIED;
+        }
+        boolean isBlank = termFile.getTerm() == 0 && !Files.exists(directory.resolveSibling(DAMAGED_DIRECTORY));
+        return isBlank ? Condition.BLANK : Condition.INCOMPLETE;
+    }
+
+    public boolean isIncomplete() {
+        return isIncomplete;
+    }
+
+    public void markComplete() throws IOException {
+        DurableFiles.deletePath(directory.resolve(MARKER_FILE));
+        isIncomplete = false;
+    }
+
+    /** Returns, once, the action that installs the image that was read at the start. */
+    public synchronized @Nullable Runnable takeInitialImageInstaller() {
+        Runnable installer = initialImageInstaller;
+        initialImageInstaller = null;
+        return installer;
+    }
+
+    public long getTerm() {
+        return termFile.getTerm();
+    }
+
+    public TermFile getTermFile() {
+        return termFile;
+    }
+
+    public SegmentLog getLog() {
+        return log;
+    }
+
+    public ImageStore getImageStore() {
+        return imageStore;
+    }
+
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+        return log;
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+        return imageStore;
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+        return termFile;
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+        return LogEntryV2CodecFactory.getInstance();
+    }
+}

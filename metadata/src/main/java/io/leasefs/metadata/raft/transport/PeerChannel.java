@@ -1,0 +1,127 @@
+package io.leasefs.metadata.raft.transport;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import io.leasefs.metadata.raft.RaftSettings;
+import io.leasefs.metadata.wire.MemberMessage;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Requests to one other member, each a unary gRPC call. Any thread may send. */
+public final class PeerChannel {
+
+    /** JRaft forgets its outstanding appends after a failure, and sends new ones. */
+    private static final int MAX_QUEUED_APPEND_COUNT = 3 * RaftSettings.MAX_PIPELINED_APPEND_COUNT;
+
+    private static final int MAX_SINGLE_FRAME_BYTES = 16_000;
+    private static final int MAX_OUTSTANDING_HEARTBEAT_COUNT = 128;
+    // Every read barrier sends a heartbeat, and every call to a dead member is a connection attempt.
+    private static final long HEARTBEAT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final ManagedChannel channel;
+    private final RestartTracker restartTracker;
+    private final Semaphore heartbeatPermits = new Semaphore(MAX_OUTSTANDING_HEARTBEAT_COUNT);
+    private final Semaphore appendPermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
+    private volatile long lastFailureNanos = System.nanoTime() - HEARTBEAT_BACKOFF_NANOS;
+    private CompletableFuture<?> awaitedAppend = CompletableFuture.completedFuture(null);
+    private long awaitedAppendTerm;
+
+    public PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
+        this.restartTracker = restartTracker;
+        this.channel = channel;
+    }
+
+    public CompletableFuture<PeerResponse> sendRequest(Message request, long timeoutMillis) {
+        MemberMessage message = restartTracker.encodeMessage(request);
+        if (!(request instanceof AppendEntriesRequest append)) {
+            return startCall(message, timeoutMillis);
+        }
+        if (MemberMessages.isHeartbeat(append)) {
+            if (System.nanoTime() - lastFailureNanos < HEARTBEAT_BACKOFF_NANOS) {
+                return CompletableFuture.failedFuture(new IOException("the member is unreachable"));
+            }
+            return limitCalls(heartbeatPermits, () -> startCall(message, RaftSettings.QUORUM_TIMEOUT_MILLIS));
+        }
+        return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
+    }
+
+    public void closeChannel() {
+        channel.shutdownNow();
+    }
+
+    /**
+     * Starts the appends of a term in order, each once the large ones before it have succeeded. HTTP/2 interleaves the frames of
+     * concurrent calls, so an append would overtake one of several frames, and the follower rejects one that comes early.
+     */
+    private synchronized CompletableFuture<PeerResponse> enqueueAppend(
+            long term, MemberMessage message, long timeoutMillis) {
+        if (awaitedAppend.isDone() || term != awaitedAppendTerm) {
+            awaitedAppend = CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<CompletableFuture<PeerResponse>> start =
+                awaitedAppend.thenApply(_ -> startCall(message, timeoutMillis));
+        CompletableFuture<PeerResponse> response = start.thenCompose(call -> call);
+        awaitedAppend = message.getSerializedSize() > MAX_SINGLE_FRAME_BYTES ? response : start;
+        awaitedAppendTerm = term;
+        return response;
+    }
+
+    private static CompletableFuture<PeerResponse> limitCalls(
+            Semaphore permits, Supplier<CompletableFuture<PeerResponse>> call) {
+        if (!permits.tryAcquire()) {
+            return CompletableFuture.failedFuture(new IOException("too many outstanding requests"));
+        }
+        return call.get().whenComplete((_, _) -> permits.release());
+    }
+
+    private CompletableFuture<PeerResponse> startCall(MemberMessage message, long timeoutMillis) {
+        var response = new CompletableFuture<PeerResponse>();
+        CallOptions options = CallOptions.DEFAULT
+                .withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS)
+                .withExecutor(MoreExecutors.directExecutor());
+        // In the context of an inbound call, the end of that call would cancel this one.
+        Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
+                channel.newCall(MemberMessages.EXCHANGE_METHOD, options), message, new ResponseObserver(response)));
+        return response;
+    }
+
+    private final class ResponseObserver implements StreamObserver<MemberMessage> {
+        private final CompletableFuture<PeerResponse> response;
+
+        ResponseObserver(CompletableFuture<PeerResponse> response) {
+            this.response = response;
+        }
+
+        @Override
+        public void onNext(MemberMessage message) {
+            try {
+                response.complete(new PeerResponse(
+                        MemberMessages.decodeMessage(message), message.getBootId(), message.getRestartToken()));
+            } catch (IOException e) {
+                response.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            lastFailureNanos = System.nanoTime();
+            response.completeExceptionally(failure);
+        }
+
+        @Override
+        public void onCompleted() {
+            if (!response.isDone()) {
+                response.completeExceptionally(new IOException("the call ended without a response"));
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.leasefs.metadata.raft.consensus;
+
+import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.metadata.raft.StorageDevice;
+import io.leasefs.protocol.wire.ErrorCode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskFaultTest {
+    @TempDir
+    Path directory;
+
+    enum Damage {
+        LOG,
+        TERM,
+        IMAGE,
+        IMAGE_POSITION,
+        MISSING_IMAGE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedMemberSetsStateAsideAndRefillsBeforeItLeads(Damage damage) throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.FREQUENT_IMAGES)) {
+            group.commitEntriesUntil(
+                    "the logs are purged",
+                    () -> group.members.stream()
+                            .allMatch(member -> member.findImage().isPresent() && member.hasPurgedLog()));
+            TestMember damagedMember = group.waitForLeader();
+            group.members.forEach(TestMember::stop);
+            Path image = damagedMember.findImage().orElseThrow();
+            switch (damage) {
+                case LOG ->
+                    TestGroup.flipMiddleBit(damagedMember.listFiles("raft/log").getFirst());
+                case TERM -> TestGroup.flipMiddleBit(damagedMember.directory.resolve("raft/term"));
+                case IMAGE -> TestGroup.flipMiddleBit(image);
+                case IMAGE_POSITION -> TestGroup.flipMiddleBit(image.resolveSibling("position"));
+                case MISSING_IMAGE ->
+                    FileUtils.cleanDirectory(
+                            damagedMember.directory.resolve("raft/images").toFile());
+            }
+
+            TestGroup.startMembers(group.members);
+
+            assertThat(group.waitForLeader().stateMachine.entries).containsSubsequence(group.acknowledgedEntries);
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(damagedMember.directory.resolve("damaged/term")).exists();
+        }
+    }
+
+    @Test
+    void twoDamagedLogsOfFiveLoseNothing() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.subList(3, 5).forEach(TestMember::stop);
+            group.commitEntries(10);
+            group.members.forEach(TestMember::stop);
+            for (TestMember member : group.members.subList(0, 2)) {
+                TestGroup.flipMiddleBit(member.listFiles("raft/log").getFirst());
+            }
+
+            TestGroup.startMembers(group.members);
+
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void damagedMajorityElectsNobodyUntilOperatorOverrides() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.getLast().stop();
+            group.commitEntries(10);
+            group.members.forEach(TestMember::stop);
+            for (TestMember member : group.members.subList(0, 2)) {
+                TestGroup.flipMiddleBit(member.listFiles("raft/log").getFirst());
+            }
+            TestGroup.startMembers(group.members);
+            // A second start finds valid, empty state, which must still count as lost.
+            group.members.forEach(TestMember::stop);
+            TestGroup.startMembers(group.members);
+
+            group.assertNoElection();
+            TestMember first = group.members.getFirst();
+            assertThat(first.findAlert("vote_gate_closed").orElseThrow().getCause())
+                    .contains(group.members.get(1).address + " (has no state)");
+
+            first.overrideVoteGate();
+            group.acknowledgedEntries.subList(3, 13).clear();
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void onlyMemberRefusesToStartOnDamagedLog() throws IOException {
+        try (var group = new TestGroup(directory, 1, TestGroup.NO_IMAGES)) {
+            group.commitEntries(10);
+            TestMember member = group.members.getFirst();
+            member.stop();
+            Path segment = member.listFiles("raft/log").getFirst();
+            TestGroup.flipMiddleBit(segment);
+
+            assertThatThrownBy(member::start).hasMessageContaining("no other member to refill it");
+            assertThat(segment).exists();
+        }
+    }
+
+    @Test
+    void leaderWhoseDiskFillsMidEntryStopsAndRejoinsAfterRestart() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            leader.nextSync.set(new StorageDevice() {
+                @Override
+                public void syncLogSegment(FileChannel channel) throws IOException {
+                    channel.truncate(channel.size() - 100);
+                    // A closed channel leaves the partial record in the file.
+                    channel.close();
+                    throw new IOException("No space left on device");
+                }
+            });
+
+            group.commitEntriesUntil("the leader fails", () -> leader.fatalError != null);
+            assertThat(leader.fatalError).hasMessageContaining("No space left on device");
+            leader.stop();
+            group.commitEntries(5);
+            leader.start();
+
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(leader.directory.resolve("damaged")).doesNotExist();
+        }
+    }
+
+    @Test
+    void failedSyncIsNeverAcknowledgedNorCoveredByLaterSync() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            List<TestMember> followers = group.getOtherMembers(leader);
+            followers.getLast().isIsolated = true;
+            TestMember follower = followers.getFirst();
+            long syncedBytes = follower.getLogSizeBytes();
+            follower.nextSync.set(new StorageDevice() {
+                @Override
+                public void syncLogSegment(FileChannel channel) throws IOException {
+                    throw new IOException("Input/output error");
+                }
+            });
+
+            assertThat(leader.proposeEntry("unsynced")).isNotNull();
+
+            assertThat(follower.fatalError).hasMessageContaining("Input/output error");
+            assertThat(follower.getLogSizeBytes()).isEqualTo(syncedBytes);
+            follower.stop();
+            followers.getLast().isIsolated = false;
+            follower.start();
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void refusesEntriesOnNearlyFullDisksAndMovesLeadershipToMemberWithSpace() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.members.forEach(member -> member.usableBytes = 1 << 20);
+            waitUntil(
+                    "the disks are measured",
+                    () -> group.members.stream()
+                            .allMatch(member ->
+                                    member.findAlert("metadata_disk_full").isPresent()));
+            TestMember leader = group.waitForLeader();
+
+            assertThat(leader.proposeEntry("refused").getCode()).isEqualTo(ErrorCode.NO_SPACE);
+            TestMember successor = group.getOtherMembers(leader).getFirst();
+            successor.usableBytes = Long.MAX_VALUE;
+            group.commitEntries(5);
+
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(successor.stateMachine.hasLed).isTrue();
+            assertThat(successor.stateMachine.entries).doesNotContain("refused");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.leasefs.metadata.raft.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.metadata.raft.transport.MemberMessages;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void readsEveryAcknowledgedEntryAfterRestartOfAllMembers(int memberCount) throws IOException {
+        try (var group = new TestGroup(directory, memberCount, TestGroup.NO_IMAGES)) {
+            group.commitEntries(20);
+            group.assertAcknowledgedEntriesEverywhere();
+
+            group.members.forEach(TestMember::stop);
+            TestGroup.startMembers(group.members);
+
+            assertThat(group.waitForLeader().stateMachine.entries).containsSubsequence(group.acknowledgedEntries);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void continuesAfterLeaderStopsAndRefusesEntryOfEarlierTerm() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember oldLeader = group.waitForLeader();
+            long oldTerm = oldLeader.stateMachine.leaderTerm;
+
+            oldLeader.stop();
+            Failure failure = group.waitForLeader().proposeEntry(oldTerm, "stale");
+            group.commitEntries(5);
+            oldLeader.start();
+
+            assertThat(failure.getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(oldLeader.stateMachine.entries).doesNotContain("stale");
+        }
+    }
+
+    @Test
+    void deposedLeaderPassesNoReadBarrierAndDropsItsUncommittedEntry() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember oldLeader = group.waitForLeader();
+
+            oldLeader.isIsolated = true;
+            var proposal = CompletableFuture.supplyAsync(() -> oldLeader.proposeEntry("uncommitted"));
+            assertThat(oldLeader.readEntries().join()).isEmpty();
+            group.commitEntries(1);
+
+            assertThat(oldLeader.readEntries().join()).isEmpty();
+            assertThat(proposal.join().getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+            oldLeader.isIsolated = false;
+            group.assertAcknowledgedEntriesEverywhere();
+            oldLeader.stop();
+            oldLeader.start();
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(oldLeader.stateMachine.entries).doesNotContain("uncommitted");
+        }
+    }
+
+    /** One follower accepts each heartbeat while another rejects it. Appends keep the leader from stepping down. */
+    @Test
+    void readBarrierCountsNoRejectedHeartbeat() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            long term = leader.getStatus().getTerm();
+            TestMember acceptingMember = group.getOtherMembers(leader).getFirst();
+            TestMember rejectingMember = group.getOtherMembers(leader).getLast();
+            rejectingMember.stop();
+            DurableFiles.deletePath(rejectingMember.directory);
+            leader.dropsRequest = (peer, _) -> peer.equals(rejectingMember);
+            rejectingMember.start();
+            leader.dropsRequest = (peer, request) -> !peer.equals(acceptingMember)
+                    && MemberMessages.isHeartbeat(request) != peer.equals(rejectingMember);
+
+            for (int round = 0; round < 5000; round++) {
+                leader.submitEntry(term, "entry");
+                boolean isConfirmed = leader.readEntries().join().isPresent();
+                assertThat(isConfirmed && leader.getStatus().getTerm() == term)
+                        .as("two of five members confirm round %d", round)
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
+    void readBarrierWaitsUntilSlowEventLoopHasAppliedCommittedEntries() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember follower = group.getOtherMembers(group.waitForLeader()).getFirst();
+            var release = new CompletableFuture<Void>();
+            follower.getLoop().execute(release::join);
+            CompletableFuture<Optional<List<String>>> read;
+            try {
+                group.commitEntries(300);
+                read = follower.readEntries();
+            } finally {
+                release.complete(null);
+            }
+
+            assertThat(read.join().orElseThrow()).containsSubsequence(group.acknowledgedEntries);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.leasefs.metadata.raft.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import io.leasefs.metadata.raft.StorageDevice;
+import io.leasefs.metadata.raft.consensus.TestGroup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentLogTest {
+    @TempDir
+    Path directory;
+
+    private final List<Throwable> fatalErrors = new ArrayList<>();
+
+    private SegmentLog openLog(long segmentSizeBytes) throws IOException {
+        return new SegmentLog(directory, segmentSizeBytes, StorageDevice.LOCAL, fatalErrors::add);
+    }
+
+    private static LogEntry createEntry(long index, long term) {
+        var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+        entry.setId(new LogId(index, term));
+        entry.setData(ByteBuffer.wrap(new byte[] {(byte) index, 0, 0}));
+        return entry;
+    }
+
+    private static void appendEntries(SegmentLog log, long firstIndex, long lastIndex, long term) {
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            assertThat(log.appendEntry(createEntry(index, term))).isTrue();
+        }
+    }
+
+    private Path writeSegment(int entryCount) throws IOException {
+        SegmentLog log = openLog(1 << 20);
+        appendEntries(log, 1, entryCount, 1);
+        log.shutdown();
+        return DurableFiles.listDirectory(directory).getFirst();
+    }
+
+    @Test
+    void detectsBitFlipAtEveryOffsetIncludingLastRecord() throws IOException {
+        Path segment = writeSegment(3);
+        byte[] content = Files.readAllBytes(segment);
+
+        for (int offset = 0; offset < content.length; offset++) {
+            TestGroup.flipBit(segment, offset);
+            assertThatThrownBy(() -> openLog(1 << 20), "offset %d", offset).hasMessageContaining("damaged record");
+            Files.write(segment, content);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsTailThatIsTornAtAnyOffset(boolean isZeroFilled) throws IOException {
+        Path segment = writeSegment(2);
+        byte[] content = Files.readAllBytes(segment);
+
+        for (int length = 0; length < content.length; length++) {
+            Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, length), isZeroFilled ? content.length : length));
+            SegmentLog log = openLog(1 << 20);
+            long expectedLastIndex = length / (content.length / 2);
+            assertThat(log.getLastLogIndex()).isEqualTo(expectedLastIndex);
+            appendEntries(log, expectedLastIndex + 1, 2, 1);
+            log.shutdown();
+            assertThat(segment).hasBinaryContent(content);
+        }
+    }
+
+    @Test
+    void keepsTruncationsAcrossRestart() throws IOException {
+        SegmentLog log = openLog(100);
+        appendEntries(log, 1, 30, 1);
+        log.truncateSuffix(18);
+        appendEntries(log, 19, 22, 2);
+        log.truncatePrefix(11);
+        log.purgeSegments();
+        assertThat(log.getEntry(1))
+                .as("an entry that a concurrent reader still expects")
+                .isNotNull();
+        log.purgeSegments();
+        log.shutdown();
+
+        log = openLog(100);
+        assertThat(log.getFirstLogIndex()).isBetween(7L, 11L);
+        assertThat(log.getLastLogIndex()).isEqualTo(22);
+        assertThat(log.getEntry(18)).isEqualTo(createEntry(18, 1));
+        assertThat(log.getEntry(19)).isEqualTo(createEntry(19, 2));
+
+        log.truncatePrefix(50);
+        appendEntries(log, 50, 51, 3);
+        log.shutdown();
+        log = openLog(100);
+        assertThat(log.getFirstLogIndex()).isEqualTo(50);
+        log.shutdown();
+    }
+
+    @Test
+    void detectsMissingSegment() throws IOException {
+        SegmentLog log = openLog(1);
+        appendEntries(log, 1, 3, 1);
+        log.shutdown();
+        Files.delete(DurableFiles.listDirectory(directory).get(1));
+
+        assertThatThrownBy(() -> openLog(1)).hasMessageContaining("does not continue at log index 2");
+    }
+
+    @Test
+    void damageFoundByReadIsFatalAndEndsAppends() throws IOException {
+        Path segment = writeSegment(3);
+        SegmentLog log = openLog(1 << 20);
+        TestGroup.flipMiddleBit(segment);
+
+        assertThat(log.getEntry(2)).isNull();
+        assertThat(fatalErrors).hasSize(1);
+        assertThat(log.appendEntry(createEntry(4, 1))).isFalse();
+        log.shutdown();
+    }
+}
