@@ -96,7 +96,7 @@ final class ChunkCreator {
     }
 
     /** Starts an attempt whose pipeline differs from those of {@code usableChunks} where the cluster allows. */
-    void createChunk(List<WriterChunk> usableChunks) {
+    void createChunk(List<WriterChunk> usableChunks, boolean requiresTwoDomains) {
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
                 .addAllSuspectStorageIds(group.getSuspects().getStorageIds());
@@ -111,10 +111,12 @@ final class ChunkCreator {
         allocation = group.getMetadata()
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
-        group.getLoop().handleResult(allocation, response -> startAttempt(response.getPipeline()), error -> {
-            allocation = null;
-            reportFailure(error);
-        });
+        group.getLoop()
+                .handleResult(
+                        allocation, response -> startAttempt(response.getPipeline(), requiresTwoDomains), error -> {
+                            allocation = null;
+                            reportFailure(error);
+                        });
     }
 
     /** Delays the next attempt, for longer each time until {@link #resetBackoff}. */
@@ -184,19 +186,23 @@ final class ChunkCreator {
         discardAttempts(0);
     }
 
-    private void startAttempt(Pipeline pipeline) {
+    private void startAttempt(Pipeline pipeline, boolean requiresTwoDomains) {
         allocation = null;
-        if (!isStopped) {
-            attempts.add(new Attempt(CreateReplica.newBuilder()
-                    .setFileId(lease.lease().getFileId())
-                    .setChunkIndex(nextChunkIndex + attempts.size())
-                    .setVersion(lease.lease().getEpoch())
-                    .setAttempt(++lastAttemptNumber)
-                    .setPipelineId(loop.getRandom().nextLong() | 1)
-                    .addAllMembers(pipeline.getMembersList())
-                    .setGrant(pipeline.getGrant())
-                    .setCapacityBytes(lease.session().getChunkSizeBytes())
-                    .build()));
+        if (requiresTwoDomains && pipeline.getIsInOneDomain()) {
+            listener.onCreatorIdle();
+        } else if (!isStopped) {
+            attempts.add(new Attempt(
+                    CreateReplica.newBuilder()
+                            .setFileId(lease.lease().getFileId())
+                            .setChunkIndex(nextChunkIndex + attempts.size())
+                            .setVersion(lease.lease().getEpoch())
+                            .setAttempt(++lastAttemptNumber)
+                            .setPipelineId(loop.getRandom().nextLong() | 1)
+                            .addAllMembers(pipeline.getMembersList())
+                            .setGrant(pipeline.getGrant())
+                            .setCapacityBytes(lease.session().getChunkSizeBytes())
+                            .build(),
+                    pipeline.getIsInOneDomain()));
             listener.onCreatorIdle();
         }
     }
@@ -270,8 +276,8 @@ final class ChunkCreator {
         boolean isCreated;
         boolean isLogging;
 
-        Attempt(CreateReplica replica) {
-            chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, this);
+        Attempt(CreateReplica replica, boolean isInOneDomain) {
+            chunk = new WriterChunk(group.getLoop().getPipelinePool(), replica, isInOneDomain, this);
             initialScore = group.getSuspects().getScore(replica.getMembersList());
             deadline = new Deadline(
                     loop,

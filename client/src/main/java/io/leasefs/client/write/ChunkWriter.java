@@ -32,6 +32,9 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     /** Each new pipeline can avoid at least one member of the others. A small cluster may not allow even that. */
     private static final int MAX_DIVERSIFYING_CHUNK_COUNT = Protocols.REPLICA_COUNT;
 
+    private static final long DOMAIN_CHECK_INTERVAL_NANOS =
+            Duration.ofSeconds(4).toNanos();
+
     private enum Phase {
         WRITING,
         /** The close edit is queued or in flight, and only its result ends the stream. */
@@ -69,6 +72,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
     private int remainingDiversifyingChunkCount;
+    private boolean isDomainCheckScheduled;
     private boolean isWaiting;
     private boolean isTickScheduled;
 
@@ -159,10 +163,40 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     public void onChunkLogged(WriterChunk chunk) {
         chunk.setListener(this);
         chunks.addChunk(chunk);
+        if (chunk.isInOneDomain()) {
+            scheduleDomainCheck();
+        } else if (!chunk.isRetired()) {
+            chunks.getUsableChunks().stream().filter(WriterChunk::isInOneDomain).forEach(this::retireChunk);
+        }
         remainingDiversifyingChunkCount = Math.max(0, remainingDiversifyingChunkCount - 1);
         if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
             lastProblem = null;
         }
+    }
+
+    private void retireChunk(WriterChunk chunk) {
+        if (chunk.equals(chunks.getActiveChunk())) {
+            leaveActiveChunk();
+        } else {
+            chunk.retire();
+        }
+    }
+
+    /** While a chunk is in one failure domain, asks the leader periodically for a pipeline that spans two. */
+    private void scheduleDomainCheck() {
+        if (isDomainCheckScheduled) {
+            return;
+        }
+        isDomainCheckScheduled = true;
+        loop.schedule(loop.getRandom().nextLong(DOMAIN_CHECK_INTERVAL_NANOS / 2, DOMAIN_CHECK_INTERVAL_NANOS), () -> {
+            isDomainCheckScheduled = false;
+            if (phase == Phase.WRITING && chunks.getUsableChunks().stream().anyMatch(WriterChunk::isInOneDomain)) {
+                if (!creator.isBusy()) {
+                    creator.createChunk(chunks.getUsableChunks(), true);
+                }
+                scheduleDomainCheck();
+            }
+        });
     }
 
     @Override
@@ -342,7 +376,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
         group.getCreationLimiter().setBlocked(this, !window.isEmpty() && activeCount == 0);
         boolean isUrgent = monitor.isActiveChunkLate() || (!window.isEmpty() && activeCount + attemptCount == 0);
         if (needsChunk && (isUrgent || group.getCreationLimiter().tryAdmit(this))) {
-            creator.createChunk(chunks.getUsableChunks());
+            creator.createChunk(chunks.getUsableChunks(), false);
         } else if (!needsChunk && !creator.hasWorkInFlight()) {
             group.getCreationLimiter().release(this);
         }

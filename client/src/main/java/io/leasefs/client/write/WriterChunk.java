@@ -26,6 +26,7 @@ final class WriterChunk implements WriteStream.Listener {
     private final CreateReplica replica;
     private final WriteStream stream;
     private final PipelineProbe probe;
+    private final boolean isInOneDomain;
     private Listener listener;
     private Progress lastAcknowledgement = Progress.getDefaultInstance();
     private boolean isRetired;
@@ -35,7 +36,8 @@ final class WriterChunk implements WriteStream.Listener {
     private long sentOffset;
     private long sentFlushPoint;
 
-    WriterChunk(PipelinePool pool, CreateReplica replica, Listener listener) {
+    WriterChunk(PipelinePool pool, CreateReplica replica, boolean isInOneDomain, Listener listener) {
+        this.isInOneDomain = isInOneDomain;
         this.replica = replica;
         this.listener = listener;
         this.stream = pool.openWriteStream(replica, this);
@@ -56,6 +58,10 @@ final class WriterChunk implements WriteStream.Listener {
 
     List<ServerEndpoint> getMembers() {
         return replica.getMembersList();
+    }
+
+    boolean isInOneDomain() {
+        return isInOneDomain;
     }
 
     boolean hasMember(long storageId) {

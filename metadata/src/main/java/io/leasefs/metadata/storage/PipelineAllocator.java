@@ -8,6 +8,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Pipeline;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Allocates pipelines among the responsive members. It needs their heartbeats only, not their reports. */
@@ -37,7 +38,11 @@ final class PipelineAllocator {
             throw createShortageError();
         }
         Pipeline.Builder pipeline = Pipeline.newBuilder();
-        for (ServerState member : placer.placePipeline(request, this::findFailureDomain, wallClockMillis, random)) {
+        List<ServerState> members = placer.placePipeline(request, this::findFailureDomain, wallClockMillis, random);
+        String headDomain = members.getFirst().getFailureDomain();
+        pipeline.setIsInOneDomain(
+                members.stream().allMatch(member -> member.getFailureDomain().equals(headDomain)));
+        for (ServerState member : members) {
             member.recordAssignment();
             pipeline.addMembers(member.getHello().getEndpoint());
         }
