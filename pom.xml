@@ -16,11 +16,14 @@
 
   <modules>
     <module>protocol</module>
-    <module>client</module>
-    <module>http</module>
-    <module>gateway</module>
+    <module>testkit</module>
     <module>metadata</module>
     <module>chunkserver</module>
+    <module>testkit-servers</module>
+    <module>client</module>
+    <module>simulator</module>
+    <module>http</module>
+    <module>gateway</module>
     <module>monitoring</module>
     <module>hadoop</module>
     <module>cli</module>
@@ -36,6 +39,7 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <hadoop.version>3.5.0</hadoop.version>
+    <assertj.version>3.27.7</assertj.version>
     <!-- Netty writes and protocol callbacks report failures through listeners, not returned futures. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leasefs -XepOpt:NullAway:UnannotatedSubPackages=io.leasefs.[a-z]+.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullaway.options>
@@ -125,7 +129,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

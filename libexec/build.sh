@@ -10,7 +10,9 @@ is_build_current() {
 
 # Builds module $2 and the Hadoop adapter, without tests or static checks. All output goes to stderr.
 build_module() {
-  local home=$1 module=$2
+  local home=$1 module=$2 test_option=-Dmaven.test.skip
+  # These two modules depend on test jars.
+  [[ $module != simulator && $module != verification ]] || test_option=-DskipTests
   # bin/maven holds this lock. Replacing classes under its tests would break them.
   if ! flock --nonblock "$home/target/maven.lock" true; then
     echo "leasefs: waiting for the running Maven build to finish" >&2
@@ -20,7 +22,7 @@ build_module() {
   touch "$home/target/pending.stamp"
   # Unlinking, unlike overwriting, leaves the jars of running nodes intact.
   rm -rf "$home/$module/target/lib" "$home/$module/target/leasefs-$module"-*.jar
-  if ! "$home/bin/maven" --quiet --threads 3 -Dquick -Dmaven.test.skip --projects "$module,hadoop" --also-make package \
+  if ! "$home/bin/maven" --quiet --threads 3 -Dquick "$test_option" --projects "$module,hadoop" --also-make package \
     </dev/null >&2; then
     echo "leasefs: the build failed" >&2
     exit 1

@@ -3,8 +3,6 @@ package io.leasefs.chunkserver;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.access.GrantVerifier;
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.pipeline.WriteStatistics;
 import io.leasefs.chunkserver.read.ReadService;
@@ -20,6 +18,8 @@ import io.leasefs.chunkserver.volume.ReplicaStores;
 import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.GrantSigner;

@@ -3,13 +3,13 @@ package io.leasefs.chunkserver;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DirectoryLock;
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
 import io.leasefs.protocol.credentials.ListenerConfig;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

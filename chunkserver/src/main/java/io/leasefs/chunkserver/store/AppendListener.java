@@ -9,7 +9,7 @@ public interface AppendListener {
 
     /**
      * Reports that the queued packets were dropped and that the replica accepts no more. It has failed, unless
-     * {@code cause} is a {@link io.leasefs.chunkserver.disk.DiskFullException} from a write.
+     * {@code cause} is a {@link io.leasefs.protocol.disk.DiskFullException} from a write.
      */
     void onAppendFailure(IOException cause);
 }

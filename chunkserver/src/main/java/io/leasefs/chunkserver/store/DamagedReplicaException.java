@@ -1,6 +1,6 @@
 package io.leasefs.chunkserver.store;
 
-import io.leasefs.chunkserver.disk.ResourceLimitException;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.leasefs.chunkserver.store;
 
-import io.leasefs.chunkserver.disk.DiskFullException;
+import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;

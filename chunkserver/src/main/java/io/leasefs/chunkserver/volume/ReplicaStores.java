@@ -1,12 +1,12 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.file.FileReplicaStore;
 import io.leasefs.chunkserver.store.log.LogReplicaStore;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.leasefs.chunkserver.volume;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.chunkserver.disk.ResourceLimitException;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

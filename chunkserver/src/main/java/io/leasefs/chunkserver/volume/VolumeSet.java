@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;

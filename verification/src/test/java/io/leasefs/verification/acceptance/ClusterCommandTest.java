@@ -11,6 +11,7 @@ import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.cluster.PortRange;
+import io.leasefs.testkit.SeededContent;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;

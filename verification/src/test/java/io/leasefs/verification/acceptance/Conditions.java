@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 
 /** Waits for conditions. The timeout only ends a test that is stuck; it does not assert speed. */
 public final class Conditions {
-    static final Duration TIMEOUT = Duration.ofMinutes(3);
+    public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private Conditions() {}
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.client.FileStatus;
+import io.leasefs.testkit.SeededContent;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -14,6 +14,7 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.junit.jupiter.api.AutoClose;

@@ -8,6 +8,7 @@ import io.leasefs.client.ChunkLocation;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -52,7 +52,7 @@ public final class RunningCommand {
     }
 
     /** Returns the scheduler state or the exit code, and the output so far, for a failure message. */
-    String describeState() {
+    public String describeState() {
         String state;
         try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
             state = lines.filter(line -> line.matches("(State|ShdPnd):.*")).collect(joining(", "));

@@ -10,6 +10,7 @@ import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

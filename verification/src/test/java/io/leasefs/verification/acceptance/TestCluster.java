@@ -11,6 +11,7 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

@@ -1,6 +1,6 @@
 package io.leasefs.verification.client;
 
-import static io.leasefs.verification.client.SimulatedClientFixture.generateBytes;
+import static io.leasefs.client.simulation.SimulatedClientFixture.generateBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;

@@ -6,7 +6,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.wire.RetentionStatus;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.protocol.wire.TrashEntryStatus;
-import io.leasefs.verification.acceptance.SeededContent;
+import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.leasefs.metadata.raft.storage.RaftStorageFuzzer;
 import io.leasefs.protocol.transport.TransportFuzzer;
-import io.leasefs.verification.chunkserver.ChunkStorageFuzzer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Locale;

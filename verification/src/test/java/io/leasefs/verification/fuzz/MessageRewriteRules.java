@@ -3,7 +3,7 @@ package io.leasefs.verification.fuzz;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
-import io.leasefs.verification.simulation.MessageRewriter;
+import io.leasefs.testkit.MessageRewriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

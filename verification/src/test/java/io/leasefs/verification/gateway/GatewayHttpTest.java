@@ -14,7 +14,7 @@ import com.google.common.primitives.Bytes;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
-import io.leasefs.verification.acceptance.SeededContent;
+import io.leasefs.testkit.SeededContent;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

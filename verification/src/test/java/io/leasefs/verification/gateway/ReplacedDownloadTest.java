@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.client.AsyncClient;
-import io.leasefs.verification.acceptance.SeededContent;
+import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.TestCluster;
 import java.io.IOException;
 import java.net.URI;

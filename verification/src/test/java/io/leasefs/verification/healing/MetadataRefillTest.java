@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
-import io.leasefs.verification.acceptance.SeededContent;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
-import io.leasefs.verification.acceptance.SeededContent;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

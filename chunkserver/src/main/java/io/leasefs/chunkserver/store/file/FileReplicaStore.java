@@ -2,8 +2,6 @@ package io.leasefs.chunkserver.store.file;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
@@ -14,6 +12,8 @@ import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;

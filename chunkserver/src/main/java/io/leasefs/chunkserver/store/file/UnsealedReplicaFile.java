@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
@@ -10,6 +9,7 @@ import io.leasefs.chunkserver.store.packet.AbstractUnsealedReplica;
 import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
+import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.leasefs.chunkserver.store.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.wire.BatchTable;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

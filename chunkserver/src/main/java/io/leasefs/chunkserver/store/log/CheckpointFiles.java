@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

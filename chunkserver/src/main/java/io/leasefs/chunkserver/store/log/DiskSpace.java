@@ -1,6 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.protocol.disk.Disk;
 import java.util.concurrent.CompletableFuture;
 
 /** The free space of a log's disk. */

@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
-import io.leasefs.chunkserver.disk.ReadableFile;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
+import io.leasefs.protocol.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.ReplicaMover.ExtentSelector;
+import io.leasefs.protocol.disk.DiskFullException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;

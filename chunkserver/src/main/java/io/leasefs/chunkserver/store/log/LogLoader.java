@@ -1,13 +1,13 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SegmentRecord;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

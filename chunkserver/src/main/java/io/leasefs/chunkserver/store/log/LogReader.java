@@ -2,7 +2,6 @@ package io.leasefs.chunkserver.store.log;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
@@ -13,6 +12,7 @@ import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;

@@ -2,9 +2,6 @@ package io.leasefs.chunkserver.store.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
@@ -15,6 +12,9 @@ import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
-import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.wire.AppendRecord;
 import io.leasefs.chunkserver.wire.BatchTable;
 import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.ReadableFile;
+import io.leasefs.protocol.disk.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

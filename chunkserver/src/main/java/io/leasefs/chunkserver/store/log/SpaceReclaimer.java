@@ -2,9 +2,9 @@ package io.leasefs.chunkserver.store.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.leasefs.chunkserver.disk.Disk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.SegmentTable.Segment;
+import io.leasefs.protocol.disk.Disk;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;

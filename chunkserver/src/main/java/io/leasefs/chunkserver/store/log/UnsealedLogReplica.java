@@ -2,7 +2,6 @@ package io.leasefs.chunkserver.store.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leasefs.chunkserver.disk.DiskFullException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -14,6 +13,7 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.HeaderRecord;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.store.packet;
 
-import io.leasefs.chunkserver.disk.ReadableFile;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.ReadableFile;
 import io.leasefs.protocol.wire.Progress;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,14 +1,14 @@
 package io.leasefs.chunkserver.store.log;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.disk.Disk;
-import io.leasefs.chunkserver.disk.DiskFile;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.verification.fuzz.Checksums;
 import io.leasefs.verification.fuzz.FuzzInput;
 import io.leasefs.verification.fuzz.MessageMutator;

@@ -1,0 +1,268 @@
+package io.leasefs.chunkserver;
+
+import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
+import static io.leasefs.chunkserver.ChunkServerFixture.TERM;
+import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
+import static io.leasefs.chunkserver.TestPackets.FILE_ID;
+import static io.leasefs.chunkserver.TestPackets.createProgress;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.chunkserver.ChunkServerFixture.Server;
+import io.leasefs.chunkserver.ChunkServerFixture.Writer;
+import io.leasefs.chunkserver.ScriptedMetadataServer.ReportStream;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.CopyResult;
+import io.leasefs.protocol.wire.CopySource;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReplicaView;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.VerifyReplica;
+import io.leasefs.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ReplicaCommandTest {
+    private static final int CHUNK_BYTES = 2_500_000;
+    private static final int COPY_BYTES_PER_SECOND = 1 << 20;
+
+    private final ChunkServerFixture fixture = new ChunkServerFixture(new ChunkServerSettings(
+            Duration.ofMinutes(10), 16 << 20, COPY_BYTES_PER_SECOND, 64 << 20, 1 << 20, 16_384));
+
+    @Test
+    void sealsOnlyReplicaWithSealedVersionAndExtent() {
+        fixture.writeChunk(0, 1000);
+
+        assertThat(fixture.head.sealReplica(0, VERSION, 1000)).isEqualTo(ReplicaState.SEALED);
+        assertThat(fixture.middle.sealReplica(0, VERSION + 1, 1000)).isEqualTo(ReplicaState.STALE);
+        assertThat(fixture.tail.sealReplica(0, VERSION, 1001)).isEqualTo(ReplicaState.STALE);
+
+        assertThat(fixture.head.readChunk(0, 0, VERSION, 1000)).isNull();
+        assertThat(fixture.middle.readChunk(0, 0, VERSION + 1, 1000)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+        assertThat(fixture.tail.queryReplica(0, PIPELINE_ID).getState()).isEqualTo(ReplicaView.State.SEALED);
+        assertThat(fixture.tail.fenceReplica(0, PIPELINE_ID, VERSION + 1).getIsPresent())
+                .isFalse();
+    }
+
+    @Test
+    void deletesByPipelineIdOnlyMatchingUnsealedReplica() {
+        fixture.writeSealedChunk(0, 100);
+        fixture.openWriter(fixture.describeCreate(1).setPipelineId(1));
+        fixture.openWriter(fixture.describeCreate(2));
+
+        for (int chunkIndex = 0; chunkIndex < 3; chunkIndex++) {
+            fixture.head.getReports().sendCommand(TERM, createDelete(chunkIndex, PIPELINE_ID));
+        }
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.head.getReports().replicas.keySet())
+                .extracting(ChunkId::chunkIndex)
+                .containsExactly(0, 1);
+        assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesLowerTermAfterRestartWithoutEitherDisk() {
+        fixture.writeSealedChunk(0, 100);
+        fixture.writeSealedChunk(1, 100);
+        fixture.head.getReports().sendCommand(5, ReportCommand.newBuilder());
+        fixture.waitUntil(() -> fixture.head.getReports().acceptedTerm == 5);
+
+        for (SimulatedDisk lostDisk : fixture.head.disks) {
+            lostDisk.setFailed(true);
+            fixture.head.restartServer();
+            ReportStream reports = fixture.head.getReports();
+            reports.sendCommand(
+                    4, createDelete(0, 0).mergeFrom(createDelete(1, 0).build()));
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+            assertThat(reports.rejectingTerm).isEqualTo(5);
+            assertThat(reports.seenPosition.getIndex()).isEqualTo(500);
+            assertThat(reports.usage.getFailedDisksList()).containsExactly(lostDisk.getName());
+            assertThat(reports.replicas).hasSize(1);
+            lostDisk.setFailed(false);
+        }
+        assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void finishesOrCancelsOlderCommandsBeforeAcknowledgingTerm() {
+        fixture.writeSealedChunk(0, CHUNK_BYTES);
+        fixture.writeSealedChunk(1, 100);
+        assertThat(copyReplica(fixture.spare, createCopy(1, 100, fixture.head)).hasFailure())
+                .isFalse();
+        ReportStream reports = fixture.spare.getReports();
+        reports.sendCommand(TERM, ReportCommand.newBuilder().addCopies(createCopy(0, CHUNK_BYTES, fixture.head)));
+        fixture.scheduler.runFor(Duration.ofMillis(500));
+
+        reports.sendCommand(TERM, createDelete(1, 0));
+        reports.sendCommand(TERM + 1, ReportCommand.newBuilder());
+        fixture.waitUntil(() -> reports.acceptedTerm == TERM + 1);
+
+        assertThat(reports.replicas).isEmpty();
+        assertThat(reports.copyResults.getLast().hasFailure()).isTrue();
+        fixture.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.spare.countReplicaFiles()).isZero();
+    }
+
+    @Test
+    void reportsFullStateAgainAfterSilentConnection() {
+        fixture.writeSealedChunk(0, 100);
+        ReportStream oldStream = fixture.head.getReports();
+        fixture.network.partitionHosts(List.of(fixture.head.host), List.of(fixture.metadataHost));
+        fixture.writeChunk(1, 100);
+        fixture.scheduler.runFor(Duration.ofSeconds(15));
+
+        fixture.network.removePartitions();
+        fixture.waitUntil(() -> !fixture.head.getReports().equals(oldStream) && fixture.head.getReports().isComplete);
+
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
+        assertThat(fixture.head.getReports().getState(1)).isEqualTo(ReplicaState.UNSEALED);
+    }
+
+    @Test
+    void copiesAtLimitedRateFromSourcesDamagedAtDifferentOffsets() {
+        fixture.writeSealedChunk(0, CHUNK_BYTES);
+        fixture.head.flipBit(200_000);
+        fixture.middle.flipBit(1_500_000);
+        fixture.tail.host.cutPower();
+        long startNanos = fixture.scheduler.getNanoTime();
+
+        CopyResult result =
+                copyReplica(fixture.spare, createCopy(0, CHUNK_BYTES, fixture.head, fixture.middle, fixture.tail));
+
+        assertThat(result.hasFailure()).isFalse();
+        assertThat(Duration.ofNanos(fixture.scheduler.getNanoTime() - startNanos))
+                .isGreaterThan(Duration.ofSeconds(CHUNK_BYTES / COPY_BYTES_PER_SECOND - 1));
+        assertThat(fixture.spare.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.CORRUPT);
+        fixture.spare.restartServer();
+        assertThat(fixture.spare.readChunk(0, 0, VERSION, CHUNK_BYTES)).isNull();
+    }
+
+    @Test
+    void replacesCorruptReplicaOnlyWithCompleteCopy() {
+        fixture.writeSealedChunk(0, 300_000);
+        fixture.head.flipBit(200_000);
+        fixture.middle.flipBit(200_000);
+        assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+        fixture.head.waitForState(0, ReplicaState.CORRUPT);
+
+        assertThat(copyReplica(fixture.head, createCopy(0, 300_000, fixture.middle))
+                        .hasFailure())
+                .isTrue();
+        fixture.head.restartServer();
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.CORRUPT);
+
+        assertThat(copyReplica(fixture.head, createCopy(0, 300_000, fixture.tail))
+                        .hasFailure())
+                .isFalse();
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
+        assertThat(fixture.head.countReplicaFiles()).isOne();
+        assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isNull();
+    }
+
+    @Test
+    void keepsFlushPointOfEmptyPacketInRecoveryCopy() {
+        for (int payloadBytes : new int[] {0, 100}) {
+            Writer writer = fixture.openWriter(fixture.describeCreate(payloadBytes));
+            if (payloadBytes > 0) {
+                writer.sendPacket(500, payloadBytes, false);
+            }
+            writer.sendPacket(500 + payloadBytes, 0, true);
+            fixture.waitUntil(() -> writer.acknowledged.getFlushPoint() > 0);
+            Progress extent = fixture.head
+                    .fenceReplica(payloadBytes, PIPELINE_ID, VERSION + 1)
+                    .getDurable();
+
+            CopyResult result = copyReplica(
+                    fixture.spare,
+                    createCopy(payloadBytes, 0, fixture.head)
+                            .setExtent(extent)
+                            .setPipelineId(PIPELINE_ID)
+                            .setVersion(VERSION + 1));
+
+            assertThat(result.hasFailure()).isFalse();
+            fixture.spare.restartServer();
+            FenceResult answer = fixture.spare.fenceReplica(payloadBytes, PIPELINE_ID, VERSION + 2);
+            assertThat(answer.getDurable()).isEqualTo(writer.acknowledged);
+            assertThat(answer.getIsContinuous()).isFalse();
+        }
+    }
+
+    @Test
+    void refusesRecoveryCopyThatLaterFenceSuperseded() {
+        fixture.writeChunk(0, 100);
+        fixture.tail.fenceReplica(0, PIPELINE_ID, VERSION + 2);
+
+        CopyResult result = copyReplica(
+                fixture.tail,
+                createCopy(0, 100, fixture.head).setPipelineId(PIPELINE_ID).setVersion(VERSION + 1));
+
+        assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.ALREADY_EXISTS);
+        assertThat(fixture.tail.queryReplica(0, PIPELINE_ID).getState()).isEqualTo(ReplicaView.State.CONTINUOUS);
+    }
+
+    @Test
+    void scrubberReportsDamageThatNobodyReads() {
+        fixture.writeSealedChunk(0, 300_000);
+        fixture.head.flipBit(299_000);
+
+        fixture.scheduler.runFor(Duration.ofMinutes(11));
+
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.CORRUPT);
+        assertThat(fixture.middle.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
+    }
+
+    @Test
+    void verificationFailsDamagedOpenReplicaButNotGrowingOne() {
+        Writer writer = fixture.writeChunk(0, 100_000);
+        ReportCommand.Builder command = ReportCommand.newBuilder()
+                .addVerifications(VerifyReplica.newBuilder().setFileId(FILE_ID));
+        fixture.head.getReports().sendCommand(TERM, command);
+        writer.sendRange(100_000, CHUNK_BYTES);
+        fixture.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(writer.acknowledged.getFlushPoint()).isEqualTo(CHUNK_BYTES);
+
+        fixture.head.flipBit(1_000_000);
+        fixture.head.getReports().sendCommand(TERM, command);
+
+        assertThat(writer.waitForFailure().getCode()).isEqualTo(ErrorCode.IO_ERROR);
+        assertThat(fixture.head.sealReplica(0, VERSION, CHUNK_BYTES)).isEqualTo(ReplicaState.STALE);
+    }
+
+    private CopyResult copyReplica(Server target, CopyReplica.Builder copy) {
+        ReportStream reports = target.getReports();
+        reports.copyResults.clear();
+        reports.sendCommand(TERM, ReportCommand.newBuilder().addCopies(copy));
+        fixture.waitUntil(() -> !reports.copyResults.isEmpty());
+        return reports.copyResults.getFirst();
+    }
+
+    private static CopyReplica.Builder createCopy(int chunkIndex, long endOffset, Server... sources) {
+        CopyReplica.Builder copy = CopyReplica.newBuilder()
+                .setCopyId(1 + chunkIndex)
+                .setFileId(FILE_ID)
+                .setChunkIndex(chunkIndex)
+                .setVersion(VERSION)
+                .setExtent(createProgress(0, endOffset, endOffset));
+        for (Server source : sources) {
+            copy.addSources(
+                    CopySource.newBuilder().setEndpoint(source.getEndpoint()).setVersion(VERSION));
+        }
+        return copy;
+    }
+
+    static ReportCommand.Builder createDelete(int chunkIndex, long pipelineId) {
+        return ReportCommand.newBuilder()
+                .addDeletes(DeleteReplica.newBuilder()
+                        .setFileId(FILE_ID)
+                        .setChunkIndex(chunkIndex)
+                        .setPipelineId(pipelineId));
+    }
+}

@@ -1,0 +1,61 @@
+package io.leasefs.client.read;
+
+import static io.leasefs.testkit.Envelope.matchMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.testkit.MessageRule;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A reader's call takes several round trips, between which the file may be replaced or reopened. */
+class ReplacedFileTest {
+    private static final String PATH = "/playlist";
+
+    private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    private final SimulatedClient writerClient = cluster.createClient();
+    private final SimulatedClient readerClient = cluster.createClient();
+
+    @Test
+    void statAndOpenFindPathWhoseOpenFileIsReplacedAtomically() throws IOException {
+        writerClient.createFile(PATH).writeAndFlush(cluster.generateBytes(10));
+        writerClient.writeFile("/replacement", cluster.generateBytes(20));
+        MessageRule heldQueries =
+                cluster.getNetwork().holdMessages(matchMessage(PipelineRequest.class, PipelineRequest::hasQuery));
+        CompletableFuture<FileStatus> status = readerClient.getAsyncClient().getStatus(PATH);
+        CompletableFuture<AsyncReader> reader = readerClient.getAsyncClient().openFile(PATH);
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(heldQueries.getMatchCount()).isPositive();
+
+        cluster.waitForResult(writerClient.getAsyncClient().renamePath("/replacement", PATH, true));
+
+        assertThat(cluster.waitForResult(status).length()).isEqualTo(20);
+        assertThat(cluster.waitForResult(reader).getLength()).isEqualTo(20);
+    }
+
+    @Test
+    void followerDoesNotEndAtCloseThatPrecededAVisibleAppend() throws IOException {
+        writerClient.writeFile(PATH, cluster.generateBytes(10));
+        AsyncReader reader = cluster.waitForResult(readerClient.getAsyncClient().openFile(PATH));
+        MessageRule heldList =
+                cluster.getNetwork().holdMessages(matchMessage(MetadataResponse.class, MetadataResponse::hasChunkList));
+        CompletableFuture<Long> earlyWait = reader.waitForData(10);
+        cluster.waitUntil(() -> heldList.getMatchCount() > 0);
+        BlockingWriter writer = writerClient.appendFile(PATH);
+        writer.writeAndFlush(cluster.generateBytes(5));
+
+        CompletableFuture<Long> lateWait = reader.waitForData(10);
+        cluster.runFor(Duration.ofMillis(1));
+        heldList.removeRule();
+
+        assertThat(cluster.waitForResult(earlyWait)).isEqualTo(10);
+        assertThat(cluster.waitForResult(lateWait)).isEqualTo(15);
+    }
+}

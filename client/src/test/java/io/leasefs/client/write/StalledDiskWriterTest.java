@@ -1,0 +1,56 @@
+package io.leasefs.client.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.simulation.SimulatedClientFixture;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StalledDiskWriterTest extends SimulatedClientFixture {
+    @Test
+    void skipsLatenessTimeoutOnceOtherWritersHaveBlamedServer() throws IOException {
+        List<Long> waitMillis = measureFlushesOnStalledDisk();
+
+        assertThat(waitMillis.getFirst()).isGreaterThanOrEqualTo(200);
+        assertThat(waitMillis.getLast()).isLessThan(200);
+    }
+
+    /** A flush takes 65 ms, so the first probe of an unsuspected pipeline follows after 260 ms. */
+    @Test
+    void skipsProbeDelayOnceOtherWritersHaveBlamedServer() throws IOException {
+        cluster.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
+        for (int index = 0; index < 60; index++) {
+            startRecording(writerClient, "/warm-up-" + index);
+        }
+
+        List<Long> waitMillis = measureFlushesOnStalledDisk();
+
+        assertThat(waitMillis.getFirst()).isGreaterThan(400);
+        assertThat(waitMillis.getLast()).isLessThan(300);
+    }
+
+    /** Returns the simulated milliseconds that four writers of one client wait, one after another. */
+    private List<Long> measureFlushesOnStalledDisk() throws IOException {
+        SimulatedChunkServer stalledServer = cluster.getChunkServers().getFirst();
+        List<AsyncWriter> writers = new ArrayList<>();
+        for (int index = 0; writers.size() < 4; index++) {
+            AsyncWriter writer = startRecording(writerClient, PATH + index);
+            if (cluster.getPipeline(PATH + index).contains(stalledServer)) {
+                writers.add(writer);
+            }
+        }
+        stalledServer.getDisks().forEach(disk -> disk.stallFor(Duration.ofHours(1)));
+
+        List<Long> waitMillis = new ArrayList<>();
+        for (AsyncWriter writer : writers) {
+            Duration startTime = getSimulatedTime();
+            assertThat(flushNext(writer, 1000)).isEqualTo(2000);
+            waitMillis.add(getSimulatedTime().minus(startTime).toMillis());
+        }
+        return waitMillis;
+    }
+}

@@ -1,0 +1,198 @@
+package io.leasefs.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.report.LocationStore;
+import io.leasefs.metadata.storage.LeaderContext;
+import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.SliceWriter;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.ServerHeartbeat;
+import io.leasefs.protocol.wire.ServerHello;
+import io.leasefs.testkit.Scheduler;
+import io.leasefs.testkit.SimulatedNetwork;
+import io.leasefs.testkit.SimulatedProcess;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader with an empty log, and a scripted chunk server that holds a replica from a lost log. */
+class MetadataLossTest {
+    private static final ChunkId LOST_CHUNK = new ChunkId(7, 0);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    private final SimulatedProcess leaderProcess = network.addHost("metadata").startProcess();
+    private final EventLoop loop = leaderProcess.createLoop();
+    private final MetadataState state = MetadataState.createEmpty();
+    private final List<ReportCommand> commands = new ArrayList<>();
+    private StorageManager storage;
+    private Connection<ReportMessage> connection;
+    private EventLoop chunkServerLoop;
+    private long leaseClockNanos;
+    private long sealedDigest = LOST_CHUNK.computeDigest();
+    private boolean isConnectionClosed;
+
+    @BeforeEach
+    void startServers() {
+        loop.execute(() -> {
+            storage = new StorageManager(
+                    loop, leaderProcess.createWorkerPool(1000), MetadataSettings.DEFAULT, state, new LocationStore());
+            leaderProcess.listen(Protocols.REPORT, () -> loop, storage::acceptConnection);
+            storage.onLeaderStart(new SingleMemberContext());
+        });
+        scheduler.runFor(Duration.ofMillis(100));
+        SimulatedProcess process = network.addHost("chunk").startProcess();
+        chunkServerLoop = process.createLoop();
+        chunkServerLoop.execute(() -> {
+            connection = process.connect(
+                    Protocols.REPORT, leaderProcess.getHost().getAddress(), chunkServerLoop, new ScriptedServer());
+            sendMessage(ReportMessage.newBuilder()
+                    .setHello(ServerHello.newBuilder()
+                            .setName("chunk")
+                            .setEndpoint(
+                                    ServerEndpoint.newBuilder().setStorageId(1).setAddress("chunk:7000"))));
+        });
+        runTicks();
+    }
+
+    @Test
+    void refusesServiceUntilOperatorAcceptsLossAndThenKeepsUnknownReplica() {
+        assertThat(storage.findServiceRefusal().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).containsExactly("metadata_loss");
+        assertThat(commands).noneMatch(ReportCommand::hasTerm);
+
+        acceptMetadataLoss();
+
+        assertThat(storage.findServiceRefusal()).isNull();
+        assertThat(commands).anyMatch(command -> command.getTerm().getGeneration() == 3);
+        assertThat(getStatus().getStorage().getIsViewComplete()).isTrue();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(commands).allMatch(command -> command.getDeletesCount() == 0);
+    }
+
+    @Test
+    void closesConnectionWhoseDigestDiffers() {
+        acceptMetadataLoss();
+        assertThat(isConnectionClosed).isFalse();
+
+        sealedDigest = 0;
+        runTicks();
+
+        assertThat(isConnectionClosed).isTrue();
+    }
+
+    private void acceptMetadataLoss() {
+        loop.execute(() -> storage.runAdminCommand(
+                AdminRequest.newBuilder()
+                        .setAcceptMetadataLoss(Empty.getDefaultInstance())
+                        .build(),
+                response -> assertThat(response.hasFailure()).isFalse()));
+        runTicks();
+    }
+
+    private void runTicks() {
+        for (int tickIndex = 0; tickIndex < 50; tickIndex++) {
+            scheduler.runFor(Duration.ofMillis(100));
+            leaseClockNanos += 100_000_000;
+            loop.execute(storage::onLeaseClockTick);
+            chunkServerLoop.execute(() -> sendMessage(ReportMessage.newBuilder()
+                    .setHeartbeat(ServerHeartbeat.newBuilder().setSealedDigest(sealedDigest))));
+        }
+    }
+
+    private ClusterStatus getStatus() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        storage.describeStorage(status);
+        return status.build();
+    }
+
+    private void sendMessage(ReportMessage.Builder message) {
+        connection.send(message.setSeenPosition(
+                        LogPosition.newBuilder().setGeneration(2).setIndex(50))
+                .build());
+    }
+
+    private final class ScriptedServer implements ConnectionListener<ReportCommand> {
+        @Override
+        public void onMessage(ReportCommand command, ByteBuf payload) {
+            commands.add(command);
+            if (command.hasTerm()) {
+                sendMessage(ReportMessage.newBuilder().setTermAccepted(command.getTerm()));
+            }
+            if (command.getPullSliceCount() > 0) {
+                var slice = new SliceWriter();
+                slice.addReplica(LOST_CHUNK.fileId(), LOST_CHUNK.chunkIndex(), 1);
+                sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(true)));
+            }
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            isConnectionClosed = true;
+        }
+    }
+
+    /** Commits each edit in the next turn of the loop. */
+    private final class SingleMemberContext implements LeaderContext {
+        @Override
+        public long getTerm() {
+            return 1;
+        }
+
+        @Override
+        public long getLeaseClockNanos() {
+            return leaseClockNanos;
+        }
+
+        @Override
+        public void proposeEdit(Edit edit, Consumer<MetadataResponse> callback) {
+            LogEntry entry = LogEntry.newBuilder()
+                    .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
+                    .addEdits(edit)
+                    .build();
+            loop.execute(() -> {
+                try {
+                    List<MetadataResponse> responses = state.applyEntry(state.getAppliedIndex() + 1, entry);
+                    storage.onEntryApplied();
+                    callback.accept(responses.getFirst());
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+            });
+        }
+
+        @Override
+        public void awaitReadBarrier(Consumer<Boolean> callback) {
+            loop.execute(() -> callback.accept(true));
+        }
+
+        @Override
+        public void renewLease(long fileId, long epoch) {}
+    }
+}

@@ -1,0 +1,64 @@
+package io.leasefs.protocol.disk;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocking file operations of one data directory. Any thread may call them.
+ *
+ * <p>A path is relative to the data directory, with {@code /} between components; the empty path is the data
+ * directory itself. After a power loss, a file's content is guaranteed only up to its last {@link DiskFile#sync},
+ * and a creation, rename or deletion only if {@link #syncDirectory} of the parent followed it. An operation that
+ * fails for lack of space throws {@link DiskFullException}, and one on a missing path {@link NoSuchFileException}.
+ * Opening a file without a free descriptor throws {@link ResourceLimitException}.
+ */
+public interface Disk {
+    /** The unit in which a device writes, and may tear a write. */
+    int BLOCK_BYTES = 4096;
+
+    /** Returns the name that logs and status output use for this disk. */
+    String getName();
+
+    /** Creates an empty file, or truncates an existing one, and opens it for reading and writing. */
+    DiskFile createFile(String path) throws IOException;
+
+    /**
+     * Does what {@link #createFile} does, for writes that bypass the page cache where the disk supports that. The
+     * handle cannot read, and the position and the total length of each write are multiples of {@link #BLOCK_BYTES}.
+     */
+    default DiskFile createUncachedFile(String path) throws IOException {
+        return createFile(path);
+    }
+
+    /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
+    DiskFile openFile(String path) throws IOException;
+
+    /**
+     * Returns a range of a file if the disk knows that all of it is in memory, and otherwise null. Never blocks. The
+     * buffer may be a view of the page cache: the caller only sends or releases it, and does not read it.
+     */
+    @Nullable
+    ByteBuf findCachedBytes(String path, long position, int lengthBytes);
+
+    /** Atomically renames a file within its directory, and replaces any file at {@code targetPath}. */
+    void renameFile(String sourcePath, String targetPath) throws IOException;
+
+    /** Deletes a file. Has no effect if it does not exist. */
+    void deleteFile(String path) throws IOException;
+
+    /** Creates a directory in an existing parent. Has no effect if it exists. */
+    void createDirectory(String path) throws IOException;
+
+    /** Returns the names of a directory's files and subdirectories, in ascending order. */
+    List<String> listDirectory(String path) throws IOException;
+
+    /** Makes the completed creations, renames and deletions in a directory durable. */
+    void syncDirectory(String path) throws IOException;
+
+    long getCapacityBytes() throws IOException;
+
+    long getAvailableBytes() throws IOException;
+}

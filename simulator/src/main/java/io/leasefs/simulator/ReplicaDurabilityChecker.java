@@ -1,0 +1,157 @@
+package io.leasefs.simulator;
+
+import static io.leasefs.testkit.InvariantViolation.checkInvariant;
+
+import io.leasefs.chunkserver.store.PacketSequence;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.InvariantViolation;
+import io.leasefs.testkit.SimulatedNetwork;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P1 for one server, judged from the wire. A flush must survive the loss of any two replicas, so each server whose
+ * disks suffered no damage keeps every creation, packet and seal that it has confirmed, through any crash or power
+ * loss. Only the command of a leader whose term the server has not seen superseded ends that obligation.
+ */
+final class ReplicaDurabilityChecker {
+    private static final String NAME = "P1-replica-durability";
+    private static final String FENCING_NAME = "P6-term-fencing";
+
+    /** What one server was told and has confirmed about one chunk. */
+    private static final class ReplicaHistory {
+        @Nullable
+        Progress acknowledged;
+
+        int createCount;
+        boolean isSealed;
+        boolean hasCopyCommand;
+        boolean hasDeleteCommand;
+        boolean hasSupersededDeleteCommand;
+
+        /** A later attempt to create the chunk may replace an empty replica. */
+        boolean isRequired() {
+            return !hasDeleteCommand
+                    && (isSealed
+                            || (acknowledged != null
+                                    && (createCount == 1 || !acknowledged.equals(Progress.getDefaultInstance()))));
+        }
+    }
+
+    private final SimulatedChunkServer server;
+    private final Predicate<SimulatedChunkServer> isDamaged;
+    private final Map<ChunkId, ReplicaHistory> historiesByChunk = new TreeMap<>();
+    private final Map<Envelope.StreamKey, ReplicaHistory> historiesByStream = new HashMap<>();
+    private long acceptedTerm;
+
+    ReplicaDurabilityChecker(SimulatedChunkServer server, Predicate<SimulatedChunkServer> isDamaged) {
+        this.server = server;
+        this.isDamaged = isDamaged;
+    }
+
+    void startChecking(SimulatedNetwork network) {
+        network.observeDeliveries(envelope -> {
+            if (envelope.destination().equals(server.getHost())) {
+                recordDelivery(envelope);
+            }
+        });
+        network.observeSends(envelope -> {
+            if (envelope.source().equals(server.getHost()) && !isDamaged.test(server)) {
+                checkSend(envelope);
+            }
+        });
+    }
+
+    private void recordDelivery(Envelope envelope) {
+        if (envelope.message() instanceof PipelineRequest request && request.hasCreate()) {
+            ReplicaHistory history = getHistory(
+                    request.getCreate().getFileId(), request.getCreate().getChunkIndex());
+            history.createCount++;
+            historiesByStream.put(envelope.getStreamKey(request.getStreamId()), history);
+        } else if (envelope.message() instanceof ReportCommand command) {
+            command.getCopiesList()
+                    .forEach(copy -> getHistory(copy.getFileId(), copy.getChunkIndex()).hasCopyCommand = true);
+            for (DeleteReplica deletion : command.getDeletesList()) {
+                ReplicaHistory history = getHistory(deletion.getFileId(), deletion.getChunkIndex());
+                history.hasDeleteCommand |= command.getTerm().getTerm() >= acceptedTerm;
+                history.hasSupersededDeleteCommand |= command.getTerm().getTerm() < acceptedTerm;
+            }
+        }
+    }
+
+    private void checkSend(Envelope envelope) {
+        if (envelope.message() instanceof PipelineResponse response
+                && (response.hasCreated() || response.hasAcknowledged())) {
+            ReplicaHistory history = historiesByStream.get(envelope.getStreamKey(response.getStreamId()));
+            if (history != null && (history.acknowledged == null || response.hasAcknowledged())) {
+                history.acknowledged = response.getAcknowledged();
+            }
+        } else if (envelope.message() instanceof ReportMessage message) {
+            acceptedTerm = Math.max(acceptedTerm, message.getTermAccepted().getTerm());
+            message.getChanges().getReplicasList().forEach(this::checkReport);
+            SimulatedChunkServer.visitReplicaReports(
+                    message,
+                    (chunkId, state) -> getHistory(chunkId.fileId(), chunkId.chunkIndex()).isSealed |=
+                            state == ReplicaState.SEALED);
+            if (message.getSlice().getIsLast()) {
+                historiesByChunk.forEach((chunkId, history) -> checkPresence(
+                        chunkId, history, server.getReportedReplicas().containsKey(chunkId)));
+            }
+        }
+    }
+
+    private void checkReport(ReplicaReport report) {
+        var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        ReplicaHistory history = getHistory(chunkId.fileId(), chunkId.chunkIndex());
+        checkPresence(chunkId, history, report.getState() != ReplicaState.REMOVED);
+        if (!history.isRequired() || report.getState() == ReplicaState.SEALED) {
+            return;
+        }
+        checkInvariant(
+                !history.isSealed && report.getState() != ReplicaState.CORRUPT,
+                NAME,
+                "%s has undamaged disks, but its sealed replica of chunk %s is now %s",
+                server,
+                chunkId,
+                report.getState());
+        Progress acknowledged = history.acknowledged;
+        if (acknowledged != null
+                && !history.hasCopyCommand
+                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)) {
+            throw new InvariantViolation(
+                    NAME,
+                    "%s has undamaged disks and acknowledged %s of chunk %s, but holds %s"
+                            .formatted(
+                                    server,
+                                    Envelope.formatMessage(acknowledged),
+                                    chunkId,
+                                    Envelope.formatMessage(report.getDurable())));
+        }
+    }
+
+    private void checkPresence(ChunkId chunkId, ReplicaHistory history, boolean isPresent) {
+        checkInvariant(
+                isPresent || !history.isRequired(),
+                history.hasSupersededDeleteCommand ? FENCING_NAME : NAME,
+                "%s has undamaged disks, but has lost its replica of chunk %s without a command of a current term",
+                server,
+                chunkId);
+    }
+
+    private ReplicaHistory getHistory(long fileId, int chunkIndex) {
+        return historiesByChunk.computeIfAbsent(new ChunkId(fileId, chunkIndex), _ -> new ReplicaHistory());
+    }
+}

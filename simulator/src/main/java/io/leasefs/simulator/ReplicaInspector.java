@@ -1,0 +1,158 @@
+package io.leasefs.simulator;
+
+import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReadResponse;
+import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.testkit.SimulatedCredentials;
+import io.leasefs.testkit.SimulatedProcess;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the replicas on the chunk servers with the committed files, without asking a metadata server. */
+public final class ReplicaInspector {
+    /** Checks the bytes that one replica holds from a file offset on. */
+    public interface ByteChecker {
+        void checkBytes(long fileId, long offset, byte[] bytes);
+    }
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    private final SimulatedCluster cluster;
+    private final ByteChecker byteChecker;
+    private final SimulatedProcess process;
+
+    public ReplicaInspector(SimulatedCluster cluster, ByteChecker byteChecker) {
+        this.cluster = cluster;
+        this.byteChecker = byteChecker;
+        process = cluster.getNetwork().addHost("inspector").startProcess();
+    }
+
+    /** Describes a deviation from three intact replicas of every nonempty chunk and no other replica. */
+    public Optional<String> findDeviation() {
+        var liveChunkIds = new TreeSet<ChunkId>();
+        for (FileInode file : cluster.listFiles()) {
+            for (int chunkIndex = 0; chunkIndex < file.chunkCount(); chunkIndex++) {
+                if (!file.extents().isEmpty(chunkIndex)) {
+                    liveChunkIds.add(new ChunkId(file.id(), chunkIndex));
+                }
+            }
+        }
+        for (ChunkId chunkId : liveChunkIds) {
+            List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(chunkId);
+            if (holders.size() != Protocols.REPLICA_COUNT) {
+                return Optional.of("chunk " + chunkId + " has current replicas on " + holders);
+            }
+        }
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            Map<ChunkId, ReplicaState> replicas = server.getReportedReplicas();
+            for (Map.Entry<ChunkId, ReplicaState> replica : replicas.entrySet()) {
+                if (replica.getValue() != ReplicaState.SEALED || !liveChunkIds.contains(replica.getKey())) {
+                    return Optional.of(server + " keeps the garbage replica " + replica);
+                }
+            }
+            if (cluster.getOptions().storeType() == StoreType.FILE
+                    && !server.isDestroyed()
+                    && server.listReplicaFiles().size() != replicas.size()) {
+                return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
+            }
+        }
+        for (ChunkId chunkId : liveChunkIds) {
+            for (SimulatedChunkServer server : cluster.listSealedReplicaHolders(chunkId)) {
+                String problem = new ReplicaRead(chunkId).readReplica(server);
+                if (problem != null) {
+                    return Optional.of("the replica of chunk " + chunkId + " on " + server + " fails: " + problem);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private final class ReplicaRead implements ConnectionListener<ReadResponse> {
+        private final ChunkId chunkId;
+        private final long version;
+        private final long endOffset;
+        private long offset;
+        private boolean isAnswered;
+        private @Nullable String problem;
+
+        ReplicaRead(ChunkId chunkId) {
+            this.chunkId = chunkId;
+            SealedExtents extents = cluster.getFile(chunkId.fileId()).extents();
+            version = extents.getVersion(chunkId.chunkIndex());
+            offset = extents.getStartOffset(chunkId.chunkIndex());
+            endOffset = extents.getEndOffset(chunkId.chunkIndex());
+        }
+
+        /** Returns null if {@code server} delivers the whole extent. Wrong bytes under a valid checksum violate P4. */
+        @Nullable
+        String readReplica(SimulatedChunkServer server) {
+            Connection<ReadRequest> connection =
+                    process.connect(Protocols.READ, server.getHost().getAddress(), process.createLoop(), this);
+            while (offset < endOffset && problem == null) {
+                long requestedOffset = offset;
+                isAnswered = false;
+                connection.send(ReadRequest.newBuilder()
+                        .setRequestId(offset + 1)
+                        .setFileId(chunkId.fileId())
+                        .setChunkIndex(chunkId.chunkIndex())
+                        .setVersion(version)
+                        .setGrant(SimulatedCredentials.signReadGrant(chunkId.fileId()))
+                        .setOffset(offset)
+                        .setLength((int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES))
+                        .build());
+                cluster.getScheduler().runUntil(() -> isAnswered, READ_TIMEOUT);
+                if (offset == requestedOffset && problem == null) {
+                    problem = "no bytes at offset " + offset;
+                }
+            }
+            connection.close();
+            return problem;
+        }
+
+        @Override
+        public void onMessage(ReadResponse response, ByteBuf payload) {
+            isAnswered = true;
+            problem = response.hasFailure() ? response.getFailure().getMessage() : null;
+            try {
+                for (int index = 0; index < payload.writerIndex() && offset < endOffset; ) {
+                    int packetLength = Packets.verifyPacket(payload, index, chunkId.fileId());
+                    long packetStart = Packets.getStartOffset(payload, index);
+                    int length = (int) (Math.min(endOffset, Packets.getEndOffset(payload, index)) - offset);
+                    if (packetStart <= offset && length > 0) {
+                        int dataIndex = index + Packets.HEADER_BYTES + (int) (offset - packetStart);
+                        byteChecker.checkBytes(
+                                chunkId.fileId(), offset, ByteBufUtil.getBytes(payload, dataIndex, length));
+                        offset += length;
+                    }
+                    index += packetLength;
+                }
+            } catch (LeaseFsException error) {
+                problem = error.getMessage();
+            }
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            isAnswered = true;
+            problem = cause.getMessage();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.leasefs.simulator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.RetentionPolicies;
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.RetentionPolicy;
+import io.leasefs.protocol.wire.TrashEntryStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Retention, through the client of a simulated cluster. */
+final class RetentionTest extends LifecycleFixture {
+    private static final Duration PERIOD = Duration.ofSeconds(200);
+    private static final RetentionPolicy POLICY = RetentionPolicies.ofPeriod(PERIOD);
+
+    @Test
+    void countsFromTheCloseAndIgnoresWallClocks() throws IOException {
+        setRetention("/", POLICY);
+        SimulatedClient.BlockingWriter writer = client.createFile("/door/1.ts");
+        writer.writeAndFlush(cluster.generateBytes(1000));
+        cluster.runFor(PERIOD.plusSeconds(30));
+
+        shiftWallClocks(Duration.ofDays(-400));
+        writer.closeFile();
+        shiftWallClocks(Duration.ofDays(800));
+
+        assertExpiresAfterPeriod("/door/1.ts");
+    }
+
+    @Test
+    void restoreAndAppendStartANewPeriod() throws IOException {
+        setRetention("/", POLICY);
+        byte[] bytes = writeFile("/a");
+        assertExpiresAfterPeriod("/a");
+
+        restorePath("/a");
+        cluster.runFor(PERIOD.minusSeconds(5));
+        assertThat(client.readFile("/a")).isEqualTo(bytes);
+        client.appendFile("/a").closeFile();
+
+        assertExpiresAfterPeriod("/a");
+    }
+
+    @Test
+    void nearestPolicyApplies() throws IOException {
+        for (String path : List.of("/c/hold/short/1", "/c/hold/1", "/c/day/1", "/c/cleared/1", "/c/moved", "/other")) {
+            writeFile(path);
+        }
+        setRetention("/c", POLICY);
+        setRetention("/c/hold", RetentionPolicies.FOREVER);
+        setRetention("/c/hold/short", POLICY);
+        setRetention("/c/cleared", RetentionPolicies.FOREVER);
+        setRetention("/c/cleared", RetentionPolicies.INHERITED);
+        cluster.waitForResult(asyncClient.renamePath("/c/moved", "/moved", false));
+
+        cluster.runFor(PERIOD.plusSeconds(5));
+
+        assertThat(listTrash("/"))
+                .extracting(TrashEntryStatus::getPath)
+                .containsExactly("/c/cleared/1", "/c/day/1", "/c/hold/short/1");
+        assertThat(cluster.waitForResult(asyncClient.getRetention("/c/hold/1")).getDirectoryPath())
+                .isEqualTo("/c/hold");
+    }
+
+    @Test
+    void idleClusterLosesAtMostAMinuteAtAFailoverAndFreesTheSpace() throws IOException {
+        setRetention("/", POLICY);
+        writeFile("/a");
+        var chunkId = new ChunkId(cluster.getFile("/a").id(), 0);
+        cluster.runFor(PERIOD.minusSeconds(10));
+
+        cluster.crashLeader().startProcess();
+        cluster.runFor(Duration.ofSeconds(80));
+        assertThat(listTrash("/")).hasSize(1);
+
+        cluster.runFor(TRASH_PERIOD);
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).isEmpty();
+    }
+
+    @Test
+    void waitsInsteadOfEvictingTrashEntries() throws IOException {
+        createEmptyFiles("/tree", MAX_TRASH_FILES + 500);
+        setRetention("/tree", RetentionPolicies.ofPeriod(Duration.ofSeconds(1)));
+
+        for (int expectedCount : List.of(1000, 1000, 500)) {
+            cluster.runFor(Duration.ofSeconds(10));
+            assertThat(listAlertKinds()).isEqualTo(expectedCount == 1000 ? List.of("retention_delayed") : List.of());
+            assertThat(cluster.waitForResult(asyncClient.emptyTrash("/"))).isEqualTo(expectedCount);
+        }
+        assertThat(cluster.listFiles()).isEmpty();
+    }
+
+    private void assertExpiresAfterPeriod(String path) throws IOException {
+        cluster.runFor(PERIOD.minusSeconds(2));
+        assertThat(listTrash(path)).isEmpty();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(listTrash(path)).extracting(TrashEntryStatus::getCause).containsExactly(DeletionCause.EXPIRED);
+    }
+
+    private void setRetention(String path, RetentionPolicy policy) throws IOException {
+        cluster.waitForResult(asyncClient.setRetention(path, policy));
+    }
+}

@@ -1,0 +1,208 @@
+package io.leasefs.simulator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.TrashEntryStatus;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The trash, through the client of a simulated cluster. */
+final class TrashTest extends LifecycleFixture {
+    @Test
+    void restoresDeletedTreeAfterPowerLossOfAllServers() throws IOException {
+        byte[] bytes = writeFile("/cameras/door/1.ts");
+        deletePath("/cameras/door");
+        deletePath("/cameras");
+        cluster.getServers().forEach(SimulatedNode::cutPower);
+        cluster.getServers().forEach(SimulatedNode::startProcess);
+
+        assertThat(listTrash("/")).singleElement().satisfies(entry -> {
+            assertThat(entry.getPath()).isEqualTo("/cameras/door");
+            assertThat(entry.getIsDirectory()).isTrue();
+            assertThat(entry.getByteCount()).isEqualTo(bytes.length);
+        });
+        restorePath("/cameras/door");
+
+        assertThat(client.readFile("/cameras/door/1.ts")).isEqualTo(bytes);
+        assertThat(listTrash("/")).isEmpty();
+    }
+
+    @Test
+    void keepsEveryOverwrittenVersionAndReplacesNothingOnRestore() throws IOException {
+        byte[] firstBytes = writeFile("/a");
+        byte[] secondBytes = writeFile("/b");
+        cluster.waitForResult(asyncClient.renamePath("/b", "/a", true));
+        cluster.waitForResult(asyncClient.createFile("/a", CreateOptions.DEFAULT.withOverwrite(true)));
+
+        List<TrashEntryStatus> entries = listTrash("/a");
+        assertThat(entries).hasSize(2).allMatch(entry -> entry.getCause() == DeletionCause.OVERWRITTEN);
+        assertThatThrownBy(() -> restorePath("/a")).isInstanceOf(AlreadyExistsException.class);
+        long firstEntryId = entries.getFirst().getEntryId();
+        assertThatThrownBy(() -> cluster.waitForResult(asyncClient.restorePath("/other", firstEntryId, "/other")))
+                .isInstanceOf(NotFoundException.class);
+        cluster.waitForResult(asyncClient.restorePath("/a", 0, "/second"));
+        cluster.waitForResult(asyncClient.restorePath("/a", firstEntryId, "/first"));
+
+        assertThat(client.readFile("/first")).isEqualTo(firstBytes);
+        assertThat(client.readFile("/second")).isEqualTo(secondBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1500})
+    void deletedRecordingLosesItsLeaseAndKeepsItsFlushedBytes(int siblingCount) throws IOException {
+        createEmptyFiles("/tree/a", siblingCount);
+        byte[] bytes = cluster.generateBytes(100_000);
+        SimulatedClient.BlockingWriter writer = client.createFile("/tree/z/live.ts");
+        writer.writeAndFlush(bytes);
+
+        deletePath("/tree");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listTrash("/")).singleElement().satisfies(entry -> {
+            assertThat(entry.getIsSizeLowerBound()).isFalse();
+            assertThat(entry.getFileCount()).isEqualTo(siblingCount + 1);
+            assertThat(entry.getByteCount()).isEqualTo(bytes.length);
+        });
+        restorePath("/tree");
+        assertThatThrownBy(() -> writer.writeAndFlush(bytes)).isInstanceOf(LeaseLostException.class);
+        assertThat(client.readFile("/tree/z/live.ts")).isEqualTo(bytes);
+    }
+
+    @Test
+    void repairsChunksInTheTrash() throws IOException {
+        byte[] bytes = writeFile("/a");
+        var chunkId = new ChunkId(cluster.getFile("/a").id(), 0);
+        deletePath("/a");
+
+        cluster.listSealedReplicaHolders(chunkId).getFirst().crashProcess();
+        cluster.runFor(Duration.ofSeconds(45));
+
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).hasSize(3).allMatch(SimulatedNode::isAlive);
+        restorePath("/a");
+        assertThat(client.readFile("/a")).isEqualTo(bytes);
+    }
+
+    @Test
+    void purgesAfterThePeriodAndNotAfterAClockJump() throws IOException {
+        writeFile("/a");
+        var chunkId = new ChunkId(cluster.getFile("/a").id(), 0);
+        deletePath("/a");
+
+        shiftWallClocks(Duration.ofDays(400));
+        cluster.crashLeader().startProcess();
+        cluster.runFor(TRASH_PERIOD.minusSeconds(2));
+        assertThat(listTrash("/")).hasSize(1);
+
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThatThrownBy(() -> restorePath("/a")).isInstanceOf(NotFoundException.class);
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).isEmpty();
+    }
+
+    @Test
+    void listsAndEmptiesOnlyEntriesAtOrBelowThePath() throws IOException {
+        for (String path : List.of("/door", "/door/1.ts", "/door.ts", "/door0", "/doorbell/1.ts")) {
+            writeFile(path);
+            deletePath(path);
+        }
+        String longDirectory = "/door/" + "d".repeat(200);
+        for (String path : createEmptyFiles(longDirectory, 600)) {
+            deletePath(path);
+        }
+
+        assertThat(listTrash("/door")).hasSize(602).doesNotHaveDuplicates();
+        assertThat(cluster.waitForResult(asyncClient.emptyTrash("/door"))).isEqualTo(602);
+        assertThat(listTrash("/"))
+                .extracting(TrashEntryStatus::getPath)
+                .containsExactly("/door.ts", "/door0", "/doorbell/1.ts");
+    }
+
+    @Test
+    void evictsOnlyEntriesThatTooManyDeletionsFollow() throws IOException {
+        writeFile("/old");
+        deletePath("/old");
+        createEmptyFiles("/tree", MAX_TRASH_FILES + 1);
+
+        deletePath("/tree");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listTrash("/")).extracting(TrashEntryStatus::getPath).containsExactly("/tree");
+        assertThat(cluster.waitForResult(asyncClient.getClusterStatus())
+                        .getTrash()
+                        .getEvictedEntryCount())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void givesUpOldestEntriesSoThatARecordingContinues(int flushIntervalMillis) throws IOException {
+        limitDiskCapacity(cluster.getChunkServers(), 32 << 20);
+        for (int index = 10; index < 40; index++) {
+            client.writeFile("/old/" + index, cluster.generateBytes(1 << 20));
+            deletePath("/old/" + index);
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(listTrash("/")).hasSize(30);
+
+        SimulatedClient.BlockingWriter writer = client.createFile("/live");
+        for (int index = 0; index < 450; index++) {
+            writer.writeAndFlush(cluster.generateBytes(64 << 10));
+            cluster.runFor(Duration.ofMillis(flushIntervalMillis));
+        }
+
+        assertThat(listTrash("/"))
+                .extracting(TrashEntryStatus::getPath)
+                .doesNotContain("/old/10")
+                .contains("/old/39");
+    }
+
+    @Test
+    void evictsNothingWhileTheServersWithSpaceAreSilent() throws IOException {
+        writeFile("/a");
+        deletePath("/a");
+        limitDiskCapacity(cluster.getChunkServers().subList(0, 3), 400_000);
+
+        cluster.getChunkServers().subList(3, 6).forEach(cluster::isolateNode);
+        cluster.runFor(Duration.ofSeconds(100));
+
+        assertThat(listTrash("/")).hasSize(1);
+    }
+
+    @Test
+    void evictsNothingWhenTheDisksOfOneOfThreeServersFail() throws IOException {
+        for (SimulatedChunkServer server : cluster.getChunkServers().subList(3, 6)) {
+            server.crashProcess();
+            cluster.runFor(Duration.ofSeconds(45));
+        }
+        byte[] bytes = writeFile("/a");
+        deletePath("/a");
+
+        cluster.getChunkServers().getFirst().getDisks().forEach(disk -> disk.setFailed(true));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(listTrash("/")).hasSize(1);
+        restorePath("/a");
+        assertThat(client.readFile("/a")).isEqualTo(bytes);
+    }
+
+    private void limitDiskCapacity(List<SimulatedChunkServer> servers, int capacityBytes) {
+        for (SimulatedChunkServer server : servers) {
+            server.getDisks().forEach(disk -> disk.setCapacityBytes(capacityBytes));
+            server.restartProcess();
+        }
+        cluster.runFor(Duration.ofSeconds(3));
+    }
+}

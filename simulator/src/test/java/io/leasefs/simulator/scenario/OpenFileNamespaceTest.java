@@ -1,0 +1,99 @@
+package io.leasefs.simulator.scenario;
+
+import static io.leasefs.simulator.scenario.Messages.FENCE_RESULT;
+import static io.leasefs.simulator.scenario.Messages.matchEdit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.SimulatedLogMember;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OpenFileNamespaceTest extends ScenarioFixture {
+    @Test
+    void leaseFollowsRenamedFileWhenAnotherTakesItsPath() throws IOException {
+        Recording first = startRecording(1000);
+        cluster.waitForResult(client.getAsyncClient().renamePath(PATH, "/renamed", false));
+        Recording second = createRecording(PATH);
+
+        for (int round = 0; round < 2; round++) {
+            int chunkCount = first.getFile().chunkCount();
+            first.flushBytes(4 * CHUNK_BYTES);
+            second.flushBytes(4 * CHUNK_BYTES);
+            runForSeconds(1);
+            assertThat(first.getFile().chunkCount()).isGreaterThan(chunkCount);
+            cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        }
+        first.closeFile();
+        second.closeFile();
+
+        assertThat(client.readFile("/renamed")).isEqualTo(first.getWrittenBytes());
+        assertThat(client.readFile(PATH)).isEqualTo(second.getWrittenBytes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PATH, "/feeds"})
+    void allocationInFlightFailsAfterDelete(String deletedPath) throws IOException {
+        Recording recording = startRecording(1000);
+        client.getStatus("/");
+        MessageRule heldAllocation = network.holdMessages(matchEdit(EditRequest::hasAddChunks));
+        recording.flushBytes(CHUNK_BYTES);
+        waitForMatch(heldAllocation);
+        List<MetadataResponse> lateEdits =
+                recordEdits(edit -> edit.getClientEdit().hasAddChunks());
+
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(deletedPath, true));
+        heldAllocation.removeRule();
+
+        waitForElement(lateEdits);
+        assertThat(lateEdits).allMatch(response -> response.getFailure().getCode() == ErrorCode.LEASE_LOST);
+        assertWriterFailsAndFileStaysDeleted(recording);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PATH, "/feeds"})
+    void recoveryCommitInFlightFailsAfterDelete(String deletedPath) throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldAnswers = network.holdMessages(FENCE_RESULT);
+        cluster.waitForResult(client.getAsyncClient().startLeaseRecovery(PATH));
+        cluster.runFor(Duration.ofMillis(100));
+        List<MetadataResponse> lateEdits = recordEdits(Edit::hasFinishRecovery);
+        // The leader logs the delete, and decides the recovery before it has applied the delete.
+        SimulatedLogMember leaderLog = cluster.waitForLeader().getLogMember();
+        leaderLog.setApplyStalled(true);
+        CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently(deletedPath, true);
+        waitForElement(recordEdits(edit -> edit.getClientEdit().hasDelete()));
+        heldAnswers.removeRule();
+        cluster.runFor(Duration.ofMillis(100));
+        leaderLog.setApplyStalled(false);
+
+        cluster.waitForResult(delete);
+        waitForElement(lateEdits);
+        assertThat(lateEdits).allMatch(MetadataResponse::hasFailure);
+        assertWriterFailsAndFileStaysDeleted(recording);
+    }
+
+    private void assertWriterFailsAndFileStaysDeleted(Recording recording) {
+        runForSeconds(1);
+        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        assertThatThrownBy(() -> client.getStatus(PATH)).isInstanceOf(NotFoundException.class);
+        waitUntil(
+                () -> cluster.getChunkServers().stream()
+                        .allMatch(server -> server.getReportedReplicas().isEmpty()),
+                30);
+    }
+}

@@ -1,0 +1,103 @@
+package io.leasefs.simulator.scenario;
+
+import static io.leasefs.simulator.scenario.Messages.EDIT_RESULT;
+import static io.leasefs.simulator.scenario.Messages.matchDestination;
+import static io.leasefs.simulator.scenario.Messages.matchSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.servers.SimulatedMetadataServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetriedRequestTest extends ScenarioFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriedAllocationAddsOneChunkAndRetriedCloseSucceeds(boolean hasFailover) throws IOException {
+        Recording recording = createRecording(PATH);
+        List<MetadataResponse> allocations =
+                recordEdits(edit -> edit.getClientEdit().hasAddChunks());
+        List<MetadataResponse> closes = recordEdits(edit -> edit.getClientEdit().hasClose());
+        recording.writeBytes(1000);
+        CompletableFuture<Long> close = recording.startClose();
+
+        for (List<MetadataResponse> commits : List.of(allocations, closes)) {
+            waitForElement(commits);
+            waitForMatch(network.dropMessages(EDIT_RESULT.and(matchDestination(recording.getClient())))
+                    .limitMatches(1));
+            if (hasFailover) {
+                cluster.crashLeader().startProcess();
+            }
+        }
+
+        assertThat(cluster.waitForResult(close)).isEqualTo(1000);
+        assertThat(allocations).hasSize(2).noneMatch(MetadataResponse::hasFailure);
+        assertThat(closes).hasSize(2).noneMatch(MetadataResponse::hasFailure);
+        assertThat(recording.getFile().chunkCount()).isOne();
+    }
+
+    @Test
+    void retriedCreateReturnsOriginalLease() throws IOException {
+        AsyncWriter writer =
+                retryAtReplayingSuccessor(() -> client.getAsyncClient().createFile("/recording"));
+
+        assertThat(cluster.listFiles()).extracting(FileInode::id).containsExactly(writer.getFileId());
+        trackRecording(client, writer).flushBytes(1000);
+    }
+
+    @Test
+    void retriedRenameSucceedsOnce() throws IOException {
+        Recording recording = writeFile(PATH, 1000);
+
+        retryAtReplayingSuccessor(() -> client.getAsyncClient().renamePath(PATH, "/renamed", false));
+
+        assertThat(client.getStatus("/renamed").inodeId()).isEqualTo(recording.getFileId());
+    }
+
+    @Test
+    void retriedDeleteSucceedsOnce() throws IOException {
+        writeFile(PATH, 1000);
+
+        retryAtReplayingSuccessor(() -> client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(cluster.listFiles()).isEmpty();
+    }
+
+    /** Loses the reply to a committed edit, kills the leader, and lets the retry arrive before the edit is applied. */
+    private <T> T retryAtReplayingSuccessor(Supplier<CompletableFuture<T>> operation) throws IOException {
+        cluster.waitForResult(client.getAsyncClient().createDirectory("/session-opened", false));
+        runForSeconds(1);
+        listFollowers().forEach(follower -> follower.getLogMember().setApplyStalled(true));
+        List<MetadataResponse> commits = recordEdits(Edit::hasClientEdit);
+        MessageRule lostReply =
+                network.dropMessages(EDIT_RESULT.and(matchDestination(client))).limitMatches(1);
+        CompletableFuture<T> result = operation.get();
+        waitForMatch(lostReply);
+        long editIndex = cluster.getLogGroup().getCommitIndex();
+        cluster.crashLeader();
+        SimulatedMetadataServer successor = cluster.waitForLeader();
+        waitForElement(recordDeliveries(Envelope.matchMessage(MetadataRequest.class, _ -> true)
+                .and(matchSource(client))
+                .and(matchDestination(successor))));
+        runForSeconds(1);
+        assertThat(successor.getLogMember().getAppliedIndex()).isLessThan(editIndex);
+        assertThat(result).isNotDone();
+
+        successor.getLogMember().setApplyStalled(false);
+        T value = cluster.waitForResult(result);
+
+        assertThat(commits).hasSize(2).containsOnly(commits.getFirst());
+        return value;
+    }
+}

@@ -1,0 +1,98 @@
+package io.leasefs.simulator.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
+import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest extends StorageFixture {
+    private final SimulatedClient writerClient = cluster.createClient();
+    private final byte[] expectedBytes = cluster.generateBytes(1000);
+    private BlockingWriter writer;
+    private List<SimulatedChunkServer> pipeline;
+
+    @BeforeEach
+    void startRecording() throws IOException {
+        writer = writerClient.createFile(PATH);
+        writer.writeAndFlush(expectedBytes);
+        pipeline = cluster.getPipeline(PATH);
+    }
+
+    @Test
+    void copiesBytesOfSingleHolderBeforeClosingTheFile() throws IOException {
+        writerClient.crashProcess();
+        pipeline.subList(0, 2).forEach(SimulatedNode::crashProcess);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(expectedBytes.length);
+        pipeline.getLast().crashProcess();
+
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void waitsForDeadMemberUntilOperatorRemovesIt() throws IOException {
+        writerClient.crashProcess();
+        SimulatedChunkServer deadServer = pipeline.getFirst();
+        deadServer.crashProcess();
+        pipeline.subList(1, 3).forEach(SimulatedNode::restartProcess);
+
+        cluster.runFor(deadServerTimeout.multipliedBy(2));
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        assertThat(getAlert("recovery_waits_for_servers").getCause()).contains(PATH, deadServer.toString());
+        assertThatThrownBy(() -> runAdminCommand(AdminRequest.newBuilder()
+                        .setRemoveServerName(pipeline.getLast().toString())))
+                .hasMessageContaining("is connected");
+
+        runAdminCommand(AdminRequest.newBuilder().setRemoveServerName(deadServer.toString()));
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofSeconds(2));
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+
+        deadServer.startProcess();
+        cluster.waitUntil(
+                () -> cluster.getCommittedState().getChunkServers().findServerByName(deadServer.toString()) != null);
+    }
+
+    @Test
+    void staysInRecoveryWithoutAnyReplicaUntilOperatorAcceptsLoss() throws IOException {
+        writerClient.crashProcess();
+        for (SimulatedChunkServer server : pipeline) {
+            server.replaceDisks(server.getDisks());
+            server.startProcess();
+        }
+
+        cluster.runFor(deadServerTimeout.multipliedBy(2));
+        assertThat(getAlert("recovery_data_missing").getRemedy()).contains("leasefs admin accept-data-loss " + PATH);
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(client.readFile(PATH)).isEmpty();
+    }
+
+    @Test
+    void fencesWriterOfDeletedFileWhileViewIsIncomplete() throws IOException {
+        SimulatedChunkServer lateServer = cluster.getChunkServers().stream()
+                .filter(server -> !pipeline.contains(server))
+                .findFirst()
+                .orElseThrow();
+        lateServer.pauseProcess();
+        cluster.crashLeader();
+
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+        cluster.runFor(Duration.ofMillis(200));
+
+        assertThatThrownBy(() -> writer.writeAndFlush(expectedBytes)).isInstanceOf(LeaseLostException.class);
+        assertThat(getStatus().getStorage().getIsViewComplete()).isFalse();
+        lateServer.resumeProcess();
+        cluster.waitUntil(() -> countReplicas() == 0);
+    }
+}

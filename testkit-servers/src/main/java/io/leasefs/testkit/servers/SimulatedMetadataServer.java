@@ -1,0 +1,55 @@
+package io.leasefs.testkit.servers;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.metadata.MetadataServer;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.testkit.SimulatedCredentials;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
+
+/** A production {@link MetadataServer} on a simulated log. */
+public final class SimulatedMetadataServer extends SimulatedNode {
+    private static final long MAX_WORKER_DELAY_NANOS = 20_000_000;
+
+    private final SimulatedLogMember logMember;
+    private final MetadataSettings settings;
+    private @Nullable MetadataServer server;
+
+    SimulatedMetadataServer(SimulatedLogMember logMember, MetadataSettings settings) {
+        super(logMember.getHost());
+        this.logMember = logMember;
+        this.settings = settings;
+    }
+
+    /** Returns the handle for faults of this server's log. */
+    public SimulatedLogMember getLogMember() {
+        return logMember;
+    }
+
+    /** Returns the state that the live process has applied. */
+    public MetadataState getState() {
+        checkState(isAlive(), "%s is down", this);
+        return requireNonNull(server).getState();
+    }
+
+    @Override
+    protected void launchProgram(SimulatedProcess process) {
+        EventLoop loop = process.createLoop();
+        server = logMember.attachStateMachine(
+                process,
+                loop,
+                editLog -> new MetadataServer(
+                        loop,
+                        process.createWorkerPool(MAX_WORKER_DELAY_NANOS),
+                        process,
+                        editLog,
+                        settings,
+                        SimulatedCredentials.SECRETS));
+        loop.execute(server::start);
+    }
+}
