@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.DecodedBlock;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ImageBlock;
+import io.leasefs.metadata.wire.ImageHeader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -28,6 +29,7 @@ public final class ImageReader {
     private final DataInputStream input;
     private byte[] buffer = ByteArrays.EMPTY_ARRAY;
     private long blockCount;
+    private int version;
 
     private ImageReader(InputStream input) {
         this.input = new DataInputStream(input);
@@ -115,10 +117,21 @@ public final class ImageReader {
             if (length == 0 && input.read() != -1) {
                 throw new IOException("image has bytes after its last block");
             }
+            if (blockCount == 0) {
+                checkVersion(ImageBlock.parser().parseFrom(buffer, 0, length).getHeader());
+            }
             blockCount++;
             return length;
         } catch (EOFException error) {
             throw new IOException("image is truncated in block " + blockCount, error);
+        }
+    }
+
+    /** No checksum covers the version, and one flipped bit turns a known version into the other. */
+    private void checkVersion(ImageHeader header) throws IOException {
+        if (version != ImageFormat.getVersion(header)) {
+            throw new IOException("image has format version %d, but the header of version %d"
+                    .formatted(version, ImageFormat.getVersion(header)));
         }
     }
 
@@ -136,10 +149,10 @@ public final class ImageReader {
         if (input.readLong() != ImageFormat.MAGIC) {
             throw new IOException("image does not start with LFSIMAGE");
         }
-        int version = input.readInt();
-        if (version != ImageFormat.VERSION) {
-            throw new UnsupportedFormatException(
-                    "image has format version %d, expected %d".formatted(version, ImageFormat.VERSION));
+        version = input.readInt();
+        if (version != ImageFormat.VERSION && version != ImageFormat.PREVIOUS_VERSION) {
+            throw new UnsupportedFormatException("image has format version %d, expected %d or %d"
+                    .formatted(version, ImageFormat.PREVIOUS_VERSION, ImageFormat.VERSION));
         }
     }
 }

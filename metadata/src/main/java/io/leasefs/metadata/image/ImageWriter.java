@@ -40,7 +40,7 @@ public final class ImageWriter {
             throws IOException {
         var writer = new ImageWriter(output);
         writer.output.writeLong(ImageFormat.MAGIC);
-        writer.output.writeInt(ImageFormat.VERSION);
+        writer.output.writeInt(ImageFormat.getVersion(header));
         writer.writeBlock(ImageBlock.newBuilder().setHeader(header));
         writer.writeRecords(sessions, ImageBlock.Builder::addSessions);
         writer.writeRecords(inodes, ImageBlock.Builder::addInodes);

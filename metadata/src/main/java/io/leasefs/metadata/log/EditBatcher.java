@@ -1,8 +1,9 @@
 package io.leasefs.metadata.log;
 
-import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -31,10 +33,16 @@ public final class EditBatcher {
     /** Charged per edit beside its size, so that the byte limits bound the number of edits too. */
     private static final int EDIT_OVERHEAD_BYTES = 64;
 
+    private static final MetadataResponse UPGRADE_INCOMPLETE = Responses.wrapFailure(LeaseFsException.createFailure(
+            ErrorCode.UNAVAILABLE,
+            "this operation needs log format version %d, which not every metadata server has confirmed; upgrade and start all of them",
+            LogFormat.CURRENT_VERSION));
+
     private final EventLoop loop;
     private final EditLog editLog;
     private final long term;
     private final LongSupplier expiryClock;
+    private final BooleanSupplier isStateFormatCurrent;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
     private int queuedBytes;
@@ -42,8 +50,15 @@ public final class EditBatcher {
     private long lastAppendNanoTime;
     private boolean isAppendScheduled;
     private boolean isClosed;
+    private boolean writesCurrentFormat;
 
-    public EditBatcher(EventLoop loop, EditLog editLog, long term, LongSupplier expiryClock) {
+    public EditBatcher(
+            EventLoop loop,
+            EditLog editLog,
+            long term,
+            LongSupplier expiryClock,
+            BooleanSupplier isStateFormatCurrent) {
+        this.isStateFormatCurrent = isStateFormatCurrent;
         this.expiryClock = expiryClock;
         this.loop = loop;
         this.editLog = editLog;
@@ -55,6 +70,10 @@ public final class EditBatcher {
         if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
             MetadataResponse response = isClosed ? Responses.NOT_LEADER : Responses.OVERLOADED;
             loop.execute(() -> callback.accept(response));
+            return;
+        }
+        if (!canWriteCurrentFormat() && LogFormat.needsCurrentVersion(edit)) {
+            loop.execute(() -> callback.accept(UPGRADE_INCOMPLETE));
             return;
         }
         var proposal = new Proposal(edit, callback);
@@ -109,6 +128,13 @@ public final class EditBatcher {
         }
     }
 
+    /** Stays true once it is, so that a queued edit which needs the current format gets it. */
+    private boolean canWriteCurrentFormat() {
+        writesCurrentFormat =
+                writesCurrentFormat || isStateFormatCurrent.getAsBoolean() || editLog.areAllMembersUpgraded();
+        return writesCurrentFormat;
+    }
+
     private boolean canAppend() {
         return !queue.isEmpty() && entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT;
     }
@@ -116,7 +142,7 @@ public final class EditBatcher {
     private void appendEntry() {
         long sequenceNumber = nextSequenceNumber++;
         LogEntry.Builder entry = LogEntry.newBuilder()
-                .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
+                .setFormatVersion(canWriteCurrentFormat() ? LogFormat.CURRENT_VERSION : LogFormat.PREVIOUS_VERSION)
                 .setTerm(term)
                 .setSequenceNumber(sequenceNumber)
                 .setExpiryClockMillis(expiryClock.getAsLong())

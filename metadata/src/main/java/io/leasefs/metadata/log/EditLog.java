@@ -36,6 +36,11 @@ public interface EditLog {
         return false;
     }
 
+    /** Returns whether this leader knows that every member can apply entries of the current log format. */
+    default boolean areAllMembersUpgraded() {
+        return true;
+    }
+
     /** Returns the address of the member that this one believes to lead, or the empty string. */
     String getLeaderAddress();
 

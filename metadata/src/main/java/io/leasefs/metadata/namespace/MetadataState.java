@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * member reaches the same state. An edit whose preconditions fail yields a failure and never an exception.
  */
 public final class MetadataState {
-    public static final int LOG_FORMAT_VERSION = 3;
+    public static final int LOG_FORMAT_VERSION = LogFormat.CURRENT_VERSION;
 
     private static final MetadataResponse SUCCESS = MetadataResponse.getDefaultInstance();
     private static final MetadataResponse EMPTY_EDIT_RESULT = createResponse(EditResult.newBuilder());
@@ -46,12 +46,14 @@ public final class MetadataState {
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
     private Maintenance maintenance;
+    private boolean isLogFormatCurrent;
 
     /** Starts to load an image. {@link #linkBlock}, {@link #loadBlock} and {@link #finishLoading} complete the state. */
     public MetadataState(ImageHeader header) {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
         maintenance = header.getMaintenance();
+        isLogFormatCurrent = header.getIsLogFormatCurrent();
         idAllocator = new IdAllocator(header.getIdCounters());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
@@ -114,6 +116,7 @@ public final class MetadataState {
         ImageHeader header = ImageHeader.newBuilder()
                 .setAppliedIndex(appliedIndex)
                 .setMaintenance(storedMaintenance)
+                .setIsLogFormatCurrent(isLogFormatCurrent)
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
@@ -130,6 +133,11 @@ public final class MetadataState {
     /** Returns the index of the last applied entry. While an entry is applied, it is that entry's index. */
     public long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns whether an entry of {@link LogFormat#CURRENT_VERSION} was applied, whose rules then hold for good. */
+    public boolean isLogFormatCurrent() {
+        return isLogFormatCurrent;
     }
 
     public LogPosition getAppliedPosition() {
@@ -185,16 +193,20 @@ public final class MetadataState {
      * @throws IOException if a later release wrote the entry
      */
     public List<MetadataResponse> applyEntry(long index, LogEntry entry) throws IOException {
-        if (entry.getFormatVersion() != LOG_FORMAT_VERSION) {
-            throw new IOException("log entry %d has format version %d, expected %d"
-                    .formatted(index, entry.getFormatVersion(), LOG_FORMAT_VERSION));
+        int version = entry.getFormatVersion();
+        if (version != LogFormat.CURRENT_VERSION && version != LogFormat.PREVIOUS_VERSION) {
+            throw new IOException("log entry %d has format version %d, expected %d or %d"
+                    .formatted(index, version, LogFormat.PREVIOUS_VERSION, LogFormat.CURRENT_VERSION));
         }
+        isLogFormatCurrent |= version == LogFormat.CURRENT_VERSION;
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
         for (Edit edit : entry.getEditsList()) {
             try {
-                responses.add(applyEdit(edit, entry.getTimeMillis()));
+                // A leader of the previous version logs the fields of a later client without knowing them.
+                responses.add(applyEdit(
+                        isLogFormatCurrent ? edit : LogFormat.convertToPreviousVersion(edit), entry.getTimeMillis()));
             } catch (LeaseFsException error) {
                 responses.add(createResponse(error));
             }

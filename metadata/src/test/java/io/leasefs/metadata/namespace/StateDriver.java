@@ -22,11 +22,17 @@ import java.util.List;
 
 /** Applies edits to a state, one per log entry, on behalf of one session. */
 public final class StateDriver {
+    private final int formatVersion;
     private MetadataState state = MetadataState.createEmpty();
     private long sessionId;
     private long nextRequestId = 1;
 
     public StateDriver() throws IOException {
+        this(LogFormat.CURRENT_VERSION);
+    }
+
+    StateDriver(int formatVersion) throws IOException {
+        this.formatVersion = formatVersion;
         openSession();
     }
 
@@ -51,7 +57,7 @@ public final class StateDriver {
     LogEntry.Builder createEntry(Edit.Builder edit) {
         long index = state.getAppliedIndex() + 1;
         return LogEntry.newBuilder()
-                .setFormatVersion(MetadataState.LOG_FORMAT_VERSION)
+                .setFormatVersion(formatVersion)
                 .setTimeMillis(index)
                 .setExpiryClockMillis(100 * index)
                 .addEdits(edit);

@@ -41,10 +41,13 @@ class StoredEditsTest {
     @ParameterizedTest
     @MethodSource("listLogs")
     void replaysToTheStoredImages(Path logFile) throws IOException {
-        var driver = new StateDriver();
+        StateDriver driver = null;
         try (InputStream input = new GZIPInputStream(Files.newInputStream(logFile))) {
             for (int index = 0; index < ENTRY_COUNT; index++) {
                 LogEntry entry = LogEntry.parseDelimitedFrom(input);
+                if (driver == null) {
+                    driver = new StateDriver(entry.getFormatVersion());
+                }
                 MetadataState expectedState = ImageReader.readImage(
                         BytesValue.parseDelimitedFrom(input).getValue().newInput());
 
