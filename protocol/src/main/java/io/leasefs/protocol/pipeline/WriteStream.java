@@ -20,12 +20,16 @@ public final class WriteStream extends PipelineStream {
         /** Delivers one member's answer to {@link WriteStream#sendProbe}. */
         default void onMemberStatus(MemberStatus status) {}
 
+        /** Reports that one member's disk is slow, or has recovered if {@code status.getDelayNanos()} is 0. */
+        default void onMemberDelay(MemberStatus status) {}
+
         /** Ends the stream. If the connection failed or fell silent, {@code failure} names the peer as suspect. */
         void onFailure(Failure failure);
     }
 
     private final Listener listener;
     private final PipelineRequest appendRequest;
+    private final PipelineRequest deferrableAppendRequest;
 
     WriteStream(PipelineConnection connection, long peerStorageId, Listener listener) {
         super(connection, peerStorageId);
@@ -34,6 +38,8 @@ public final class WriteStream extends PipelineStream {
                 .setStreamId(streamId)
                 .setAppend(Empty.getDefaultInstance())
                 .build();
+        this.deferrableAppendRequest =
+                appendRequest.toBuilder().setMayDefer(true).build();
     }
 
     /**
@@ -41,7 +47,12 @@ public final class WriteStream extends PipelineStream {
      * keeps within {@code Protocols.MAX_MESSAGE_PAYLOAD_BYTES} and {@code Protocols.STREAM_WINDOW_BYTES}.
      */
     public void appendPackets(ByteBuf packets) {
-        connection.send(appendRequest, packets);
+        appendPackets(packets, false);
+    }
+
+    /** Sets {@code PipelineRequest.may_defer} to {@code mayDefer}, which says that no caller waits for the packets. */
+    public void appendPackets(ByteBuf packets, boolean mayDefer) {
+        connection.send(mayDefer ? deferrableAppendRequest : appendRequest, packets);
     }
 
     /** Asks the peer and every member after it for their status. */
@@ -59,7 +70,13 @@ public final class WriteStream extends PipelineStream {
         switch (response.getBodyCase()) {
             case CREATED -> listener.onCreated();
             case ACKNOWLEDGED -> listener.onAcknowledged(response.getAcknowledged());
-            case MEMBER_STATUS -> listener.onMemberStatus(response.getMemberStatus());
+            case MEMBER_STATUS -> {
+                if (response.getMemberStatus().hasDelayNanos()) {
+                    listener.onMemberDelay(response.getMemberStatus());
+                } else {
+                    listener.onMemberStatus(response.getMemberStatus());
+                }
+            }
             default -> connection.rejectResponse(response);
         }
     }
