@@ -44,7 +44,7 @@ final class StateFile {
                 return first.advanceTo(second.acceptedTerm(), second.seenPosition());
             }
             if (first == null && second == null) {
-                throw new IOException("the state file on disk " + disk.getName() + " is damaged");
+                throw new IOException("the state file on disk " + disk.getName() + " is damaged or unreadable");
             }
             return Objects.requireNonNullElse(first, second);
         }
@@ -76,10 +76,14 @@ final class StateFile {
         return slot.putInt(0, computeChecksum(slot)).clear();
     }
 
-    /** Returns null if the slot is damaged. */
+    /** Returns null if the slot is damaged or unreadable. */
     private static @Nullable ServerState readSlot(DiskFile file, int slotIndex) throws IOException {
         ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES);
-        file.readBytes(slot, (long) slotIndex * SLOT_BYTES);
+        try {
+            file.readBytes(slot, (long) slotIndex * SLOT_BYTES);
+        } catch (IOException _) {
+            return null;
+        }
         if (slot.clear().getInt() != computeChecksum(slot)) {
             return null;
         }

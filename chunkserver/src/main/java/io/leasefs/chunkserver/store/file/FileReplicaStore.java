@@ -132,7 +132,7 @@ public final class FileReplicaStore implements ReplicaStore {
             if (fileName == null) {
                 LOG.warn("Ignoring the unknown file {} on disk {}", name, disk.getName());
             } else if (fileName.kind() == Kind.TEMPORARY) {
-                disk.deleteFile(fileName.getPath());
+                deleteTemporaryFile(fileName);
             } else {
                 fileNames.add(fileName);
             }
@@ -140,5 +140,14 @@ public final class FileReplicaStore implements ReplicaStore {
         // The previous process may have ended between a rename and its sync.
         disk.syncDirectory(ReplicaFileName.DIRECTORY);
         return fileNames;
+    }
+
+    /** A file whose inode is unreadable cannot be deleted. It costs only its space. */
+    private void deleteTemporaryFile(ReplicaFileName fileName) {
+        try {
+            disk.deleteFile(fileName.getPath());
+        } catch (IOException error) {
+            LOG.warn("Cannot delete {} on disk {}: {}", fileName.getPath(), disk.getName(), error.toString());
+        }
     }
 }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class Addresses {
     static final String DIRECTORY = "log";
 
+    /** The address of packet bytes whose append record was lost. No file has its segment number. */
+    static final long LOST_ADDRESS = createAddress(-1, 0);
+
     private static final String SEGMENT_SUFFIX = ".segment";
 
     private Addresses() {}

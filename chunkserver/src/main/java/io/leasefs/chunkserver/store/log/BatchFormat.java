@@ -2,11 +2,13 @@ package io.leasefs.chunkserver.store.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.BatchTable;
+import io.leasefs.chunkserver.wire.PreviousBatch;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +19,26 @@ import org.jspecify.annotations.Nullable;
 record BatchFormat(long salt) {
     private static final int PREFIX_BYTES = 12;
     private static final int MAX_TABLE_BYTES = 16 << 20;
+    private static final int SECTOR_BYTES = 512;
 
     /** The table of a batch, and where its payload is. */
-    record Batch(BatchTable table, long payloadAddress, int payloadBytes) {
+    record Batch(long address, BatchTable table, long payloadAddress, int payloadBytes) {
+        static Batch fromCopy(PreviousBatch copy) {
+            BatchTable table =
+                    BatchTable.newBuilder().addAllRecords(copy.getRecordsList()).build();
+            return new Batch(copy.getAddress(), table, copy.getPayloadAddress(), copy.getPayloadLength());
+        }
+
+        /** Returns what the next batch stores about this one. */
+        PreviousBatch createCopy() {
+            return PreviousBatch.newBuilder()
+                    .setAddress(address)
+                    .setPayloadAddress(payloadAddress)
+                    .setPayloadLength(payloadBytes)
+                    .addAllRecords(table.getRecordsList())
+                    .build();
+        }
+
         /** Returns the address of the next batch in the same segment. */
         long getEndAddress() {
             return Math.ceilDiv(payloadAddress + payloadBytes, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
@@ -27,7 +46,7 @@ record BatchFormat(long salt) {
     }
 
     static Batch createBatch(long address, BatchTable table, int payloadBytes) {
-        return new Batch(table, address + PREFIX_BYTES + table.getSerializedSize(), payloadBytes);
+        return new Batch(address, table, address + PREFIX_BYTES + table.getSerializedSize(), payloadBytes);
     }
 
     /** Returns everything that precedes the payload. */
@@ -41,32 +60,63 @@ record BatchFormat(long salt) {
     /** Returns the batch at {@code address}, or null if the block there does not start an intact one. Blocks. */
     @Nullable
     Batch readBatch(ReadableFile segmentFile, long address) throws IOException {
+        ByteBuffer header = readHeader(segmentFile, address);
+        if (header == null || header.getInt(0) != computeChecksum(address, header)) {
+            return null;
+        }
+        long payloadAddress = address + header.limit();
+        int payloadBytes = header.getInt(8);
+        if (payloadBytes < 0
+                || (payloadBytes == 0 && header.limit() == PREFIX_BYTES)
+                || Addresses.getPosition(payloadAddress) + payloadBytes > segmentFile.getSize()) {
+            return null;
+        }
+        try {
+            return new Batch(
+                    address, BatchTable.parseFrom(header.position(PREFIX_BYTES)), payloadAddress, payloadBytes);
+        } catch (InvalidProtocolBufferException _) {
+            return null;
+        }
+    }
+
+    /**
+     * Returns whether an interrupted write explains that no intact batch starts at {@code address}. Such a write leaves
+     * the file short, or whole sectors of zeros. Any other content is damage. Blocks.
+     */
+    boolean isTorn(ReadableFile segmentFile, long address) throws IOException {
+        ByteBuffer header = readHeader(segmentFile, address);
+        if (header == null) {
+            return segmentFile.getSize() % Disk.BLOCK_BYTES != 0;
+        }
+        for (int index = SECTOR_BYTES; index < header.limit(); index += SECTOR_BYTES) {
+            if (isZero(header, index, Math.min(index + SECTOR_BYTES, header.limit()))) {
+                // Zeros that start before the sector are padding, which only a damaged table length includes.
+                return !isZero(header, index - PREFIX_BYTES, index);
+            }
+        }
+        return isZero(header, 0, PREFIX_BYTES) || header.getInt(0) == computeChecksum(address, header);
+    }
+
+    /** Returns the unverified prefix and table, or null if the table length is invalid or exceeds the file. */
+    private static @Nullable ByteBuffer readHeader(ReadableFile segmentFile, long address) throws IOException {
         long position = Addresses.getPosition(address);
         ByteBuffer header = ByteBuffer.allocate(Disk.BLOCK_BYTES);
         segmentFile.readBytes(header, position);
         int tableBytes = header.getInt(4);
-        int payloadBytes = header.getInt(8);
         if (tableBytes < 0
                 || tableBytes > MAX_TABLE_BYTES
-                || payloadBytes < 0
-                || tableBytes + (long) payloadBytes == 0
-                || position + PREFIX_BYTES + tableBytes + payloadBytes > segmentFile.getSize()) {
+                || position + PREFIX_BYTES + tableBytes > segmentFile.getSize()) {
             return null;
         }
         if (PREFIX_BYTES + tableBytes > header.capacity()) {
             header = ByteBuffer.allocate(PREFIX_BYTES + tableBytes);
             segmentFile.readBytes(header, position);
         }
-        header.limit(PREFIX_BYTES + tableBytes);
-        if (header.getInt(0) != computeChecksum(address, header)) {
-            return null;
-        }
-        try {
-            BatchTable table = BatchTable.parseFrom(header.position(PREFIX_BYTES));
-            return new Batch(table, address + PREFIX_BYTES + tableBytes, payloadBytes);
-        } catch (InvalidProtocolBufferException _) {
-            return null;
-        }
+        return header.limit(PREFIX_BYTES + tableBytes);
+    }
+
+    private static boolean isZero(ByteBuffer bytes, int startIndex, int endIndex) {
+        return IntStream.range(startIndex, endIndex).allMatch(index -> bytes.get(index) == 0);
     }
 
     private int computeChecksum(long address, ByteBuffer header) {

@@ -107,16 +107,18 @@ final class Catalog {
         }
     }
 
-    /** An append after a gap, which a damaged batch leaves, is ignored: a replica is a gapless prefix. */
+    /** A gap before the append, which lost records leave, becomes an unreadable extent. */
     private void applyAppend(long serialNumber, AppendRecord append, long payloadAddress) {
         raiseSerialNumber(serialNumber);
         CatalogEntry entry = entries.get(serialNumber);
         if (entry == null) {
             entry = new Unsealed(serialNumber, null, ExtentMap.EMPTY);
         }
-        if (entry instanceof Unsealed unsealed && unsealed.extents().getSizeBytes() == append.getPosition()) {
-            ExtentMap extents =
-                    unsealed.extents().appendExtent(payloadAddress + append.getPayloadOffset(), append.getLength());
+        if (entry instanceof Unsealed unsealed && unsealed.extents().getSizeBytes() <= append.getPosition()) {
+            ExtentMap extents = unsealed.extents()
+                    .appendLostBytes(Math.toIntExact(
+                            append.getPosition() - unsealed.extents().getSizeBytes()))
+                    .appendExtent(payloadAddress + append.getPayloadOffset(), append.getLength());
             entries.put(serialNumber, new Unsealed(serialNumber, unsealed.header(), extents));
             segments.addLiveBytes(Addresses.getSegment(payloadAddress), append.getLength());
         }

@@ -91,6 +91,11 @@ final class ExtentMap {
         return new ExtentMap(newPositions, newAddresses, count + 1, sizeBytes + length);
     }
 
+    /** Appends {@code length} bytes, possibly none, whose read fails. */
+    ExtentMap appendLostBytes(int length) {
+        return length == 0 ? this : appendExtent(Addresses.LOST_ADDRESS, length);
+    }
+
     ExtentMap moveExtents(MoveRecord move) {
         var newAddressesByOld = new Long2LongOpenHashMap();
         for (int index = 0; index < move.getOldAddressesCount(); index++) {

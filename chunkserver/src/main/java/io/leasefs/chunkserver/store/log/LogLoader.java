@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.wire.Checkpoint;
@@ -8,6 +7,7 @@ import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SegmentRecord;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -47,14 +47,16 @@ final class LogLoader {
         boolean hasReplayedBatch = false;
         try {
             loadCheckpoint(disk, checkpoint, catalog);
+            var replay = new LogReplay(disk, format, catalog, replayAddress);
             for (SegmentTable.Segment segment : catalog.getSegments().listSegments()) {
                 lastSegment = Math.max(lastSegment, segment.number);
                 long startAddress = Math.max(replayAddress, Addresses.createAddress(segment.number, 0));
                 if (startAddress < Addresses.createAddress(segment.number, segment.sizeBytes)) {
-                    replaySegment(disk, format, startAddress, catalog);
+                    replay.replaySegment(startAddress);
                     hasReplayedBatch = true;
                 }
             }
+            replay.finishReplay();
         } catch (RuntimeException error) {
             throw new IOException("the log on disk " + disk.getName() + " has inconsistent records: " + error, error);
         }
@@ -74,9 +76,7 @@ final class LogLoader {
             if (number != null) {
                 SegmentTable.Segment segment = catalog.getSegments().addSegment(number);
                 segment.payloadBytes = payloadBytesBySegment.getOrDefault(number, 0L);
-                try (DiskFile file = disk.openFile(Addresses.getSegmentPath(number))) {
-                    segment.sizeBytes = Math.min(file.getSize(), Integer.MAX_VALUE);
-                }
+                segment.sizeBytes = readSegmentSize(disk, number);
             }
         }
         catalog.raiseSerialNumber(checkpoint.getLastSerialNumber());
@@ -89,30 +89,15 @@ final class LogLoader {
         }
     }
 
-    /** A torn or damaged batch is skipped block by block, so that it costs only its own records. */
-    private static void replaySegment(Disk disk, BatchFormat format, long startAddress, Catalog catalog)
-            throws IOException {
-        int number = Addresses.getSegment(startAddress);
+    /** A segment that cannot be opened counts as full. Reading it finds the replicas that are affected. */
+    private static long readSegmentSize(Disk disk, int number) throws ResourceLimitException {
         try (DiskFile file = disk.openFile(Addresses.getSegmentPath(number))) {
-            // After a process crash the last batch may be readable but not durable.
-            try {
-                file.sync();
-            } catch (IOException error) {
-                LOG.error("Cannot sync segment {} on disk {}: {}", number, disk.getName(), error.toString());
-                catalog.getSegments().addSegment(number).hasFailedSync = true;
-            }
-            long sizeBytes = Math.min(file.getSize(), Integer.MAX_VALUE);
-            var bufferedFile = new ReadAheadFile(file, READ_BYTES);
-            long address = startAddress;
-            while (Addresses.getPosition(address) < sizeBytes) {
-                Batch batch = format.readBatch(bufferedFile, address);
-                if (batch == null) {
-                    address += Disk.BLOCK_BYTES;
-                } else {
-                    catalog.applyBatch(batch);
-                    address = batch.getEndAddress();
-                }
-            }
+            return Math.min(file.getSize(), Integer.MAX_VALUE);
+        } catch (ResourceLimitException error) {
+            throw error;
+        } catch (IOException error) {
+            LOG.error("Cannot open segment {} on disk {}: {}", number, disk.getName(), error.toString());
+            return Integer.MAX_VALUE;
         }
     }
 

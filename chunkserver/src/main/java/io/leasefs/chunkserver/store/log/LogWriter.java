@@ -55,6 +55,7 @@ final class LogWriter {
     private final ArrayDeque<Request> foregroundQueue = new ArrayDeque<>();
     private final ArrayDeque<Request> backgroundQueue = new ArrayDeque<>();
     private Runnable batchListener = () -> {};
+    private @Nullable Batch lastBatch;
     private long nextAddress;
     private long writtenBytes;
     private int lastBatchBytes;
@@ -197,6 +198,9 @@ final class LogWriter {
             return;
         }
         BatchTable.Builder table = BatchTable.newBuilder();
+        if (lastBatch != null) {
+            table.setPrevious(lastBatch.createCopy());
+        }
         List<ByteBuffer> payloads = new ArrayList<>(requests.size());
         int payloadBytes = 0;
         for (Request request : requests) {
@@ -227,6 +231,7 @@ final class LogWriter {
 
     private void completeBatch(Batch batch, List<Request> requests) {
         catalog.applyBatch(batch);
+        lastBatch = batch;
         writtenBytes += batch.getEndAddress() - nextAddress;
         nextAddress = batch.getEndAddress();
         long payloadAddress = batch.payloadAddress();
