@@ -421,7 +421,11 @@ public final class AsyncClient {
         return MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
     }
 
-    private CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
+    MetadataClient getMetadata() {
+        return metadata;
+    }
+
+    CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
         return writerGroups
                 .get(Math.floorMod(writerCount.getAndIncrement(), loops.size()))
                 .openWriter(config.token(), path, edit);

@@ -74,6 +74,11 @@ public final class LeaseFsClient implements Closeable {
         return client;
     }
 
+    /** Returns the conditional and resumable operations, for servers that write on behalf of remote clients. */
+    public UploadClient getUploadClient() {
+        return new UploadClient(client);
+    }
+
     /** Creates a file that must not exist, in a directory that must. */
     public LeaseFsOutputStream createFile(String path) throws IOException {
         return createFile(path, CreateOptions.DEFAULT);

@@ -166,6 +166,11 @@ public final class LeaseFsInputStream extends InputStream {
         return reader.isFileOpen();
     }
 
+    /** Returns the modification time as of this stream's last request to the leader. */
+    public long getModificationTimeMillis() {
+        return reader.getModificationTimeMillis();
+    }
+
     /** If set, a sequential read at the end blocks until more is flushed, and returns -1 once the file is closed. */
     public void setFollowing(boolean isFollowing) {
         this.isFollowing = isFollowing;

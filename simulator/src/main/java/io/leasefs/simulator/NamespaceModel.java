@@ -137,7 +137,7 @@ final class NamespaceModel {
                 }
                 yield paths.restorePath(request.getRestore().getPath());
             }
-            case EMPTY_TRASH, SET_RETENTION ->
+            case FENCE_UPLOAD, RESUME_UPLOAD, EMPTY_TRASH, SET_RETENTION ->
                 throw new IllegalArgumentException("no actor sends " + request.getOperationCase());
             case CREATE -> createFile(request, grant);
             case APPEND_PATH -> appendFile(request, grant);

@@ -175,7 +175,7 @@ public final class MetadataClient {
 
     private void applyInSession(Session session, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
         MetadataCall call = createEditCall(edit, operationTimeout.toNanos());
-        if (edit.hasCreate() || edit.hasAppendPath()) {
+        if (edit.hasCreate() || edit.hasAppendPath() || edit.hasResumeUpload()) {
             // Renewals would keep a lease forever that was granted without this client's knowledge.
             call.lateResultHandler = response -> abandonGrant(session, response.getEditResult());
         }

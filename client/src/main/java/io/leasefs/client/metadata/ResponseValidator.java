@@ -57,7 +57,7 @@ final class ResponseValidator {
 
     private static boolean isValidEditResult(EditRequest request, EditResult result) {
         LeaseGrant grant = result.getLease();
-        return !(request.hasCreate() || request.hasAppendPath())
+        return !(request.hasCreate() || request.hasAppendPath() || request.hasResumeUpload())
                 || (grant.hasLease() && isValidOffset(grant.getLength()) && grant.getNextChunkIndex() >= 0);
     }
 

@@ -55,6 +55,11 @@ public final class AsyncReader {
         return layout.isFileOpen();
     }
 
+    /** Returns the modification time as of this reader's last listing of the chunks. */
+    public long getModificationTimeMillis() {
+        return layout.getModificationTimeMillis();
+    }
+
     /** Returns the visible length, which includes every flush that completed before this call. */
     public CompletableFuture<Long> refreshLength() {
         return submit(result -> observeUntil(

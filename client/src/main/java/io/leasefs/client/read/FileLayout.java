@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader knows about its file: a visible length, and a bounded cache of extents. Confined to the reader's
- * loop, except for the length and the open flag.
+ * loop, except for the length, the modification time and the open flag.
  *
  * <p>Invariant: an extent ends at or below a length that was visible in the epoch of its chunk list. Recovery may cut
  * the bytes after that, and a new append would put different bytes at the same offsets.
@@ -23,6 +23,7 @@ final class FileLayout {
     private AccessGrant grant = AccessGrant.getDefaultInstance();
     private volatile long length;
     private volatile boolean isFileOpen;
+    private volatile long modificationTimeMillis;
 
     /** Returns the grant of the latest chunk list. */
     AccessGrant getGrant() {
@@ -35,6 +36,10 @@ final class FileLayout {
 
     boolean isFileOpen() {
         return isFileOpen;
+    }
+
+    long getModificationTimeMillis() {
+        return modificationTimeMillis;
     }
 
     /** Adds what an observation shows, up to {@code provenLength}. */
@@ -71,6 +76,7 @@ final class FileLayout {
         }
         grant = list.getGrant();
         length = Math.max(length, provenLength);
+        modificationTimeMillis = list.getStatus().getModificationTimeMillis();
         isFileOpen = list.getStatus().getIsOpen();
     }
 

@@ -57,6 +57,14 @@ public final class AccessPolicy {
                 List.of(session, new ToPath(WRITE, edit.getMakeDirectory().getPath()));
             case CREATE -> List.of(session, new ToPath(WRITE, edit.getCreate().getPath()));
             case APPEND_PATH -> List.of(session, new ToPath(WRITE, edit.getAppendPath()));
+            case FENCE_UPLOAD ->
+                List.of(
+                        session,
+                        new ToPath(WRITE, edit.getFenceUpload().getUpload().getPath()));
+            case RESUME_UPLOAD ->
+                List.of(
+                        session,
+                        new ToPath(WRITE, edit.getResumeUpload().getUpload().getPath()));
             case RENAME ->
                 List.of(
                         session,

@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaseGrant;
 import io.leasefs.protocol.wire.RecoveryTicket;
@@ -35,8 +36,10 @@ public final class FileEditor {
 
     private final Namespace namespace;
     private final IdAllocator idAllocator;
+    private final SessionTable sessions;
 
-    FileEditor(Namespace namespace, IdAllocator idAllocator) {
+    FileEditor(Namespace namespace, IdAllocator idAllocator, SessionTable sessions) {
+        this.sessions = sessions;
         this.namespace = namespace;
         this.idAllocator = idAllocator;
     }
@@ -56,7 +59,11 @@ public final class FileEditor {
 
     LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis) throws LeaseFsException {
         Namespace.Target target = namespace.findFileTarget(request);
-        var lease = new Lease(sessionId, ImmutableList.of(), request.getPublishOnClose() ? request : null);
+        // A trash entry needs the normalized path.
+        CreateFile publication = request.getKeepIncomplete() || request.getResumable()
+                ? request.toBuilder().setPath(target.path().toString()).build()
+                : request;
+        var lease = new Lease(sessionId, ImmutableList.of(), request.getPublishOnClose() ? publication : null);
         var file = new FileInode(
                 idAllocator.allocateInodeId(),
                 Inode.NO_PARENT_ID,
@@ -67,7 +74,10 @@ public final class FileEditor {
                 0,
                 0,
                 SealedExtents.EMPTY,
-                lease);
+                lease,
+                request.getResumable()
+                        ? UploadEditor.createRecord(request, sessions.getOwnerTokenHash(sessionId))
+                        : null);
         if (request.getPublishOnClose()) {
             namespace.putFile(file);
         } else {
@@ -82,7 +92,11 @@ public final class FileEditor {
             throw LeaseFsException.create(
                     LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");
         }
-        return createGrant(startEpoch(file, new Lease(sessionId, ImmutableList.of(), null)));
+        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null));
+    }
+
+    LeaseGrant grantLease(FileInode closedFile, Lease lease) {
+        return createGrant(startEpoch(closedFile, lease));
     }
 
     void addChunks(long sessionId, AddChunks request) throws LeaseFsException {
@@ -146,22 +160,38 @@ public final class FileEditor {
                 length,
                 extents.getLength(),
                 file.flushPoint());
-        FileInode closedFile = createClosedFile(file, extents, length, timeMillis);
+        FileInode closedFile = createClosedFile(file, extents, length, timeMillis)
+                .withUpload(file.upload() == null ? null : UploadEditor.COMPLETE);
         CreateFile publication = getLease(file).publication();
         if (publication == null) {
             namespace.putFile(closedFile);
             return;
         }
         try {
-            namespace.linkFile(closedFile, namespace.findFileTarget(publication), timeMillis);
+            Namespace.Target target = namespace.findFileTarget(publication);
+            if (publication.getReplaceManifest()) {
+                namespace.linkManifest(closedFile, target, timeMillis);
+            } else {
+                namespace.linkFile(closedFile, target, timeMillis);
+            }
         } catch (LeaseFsException error) {
-            namespace.removeFile(file);
+            if (publication.getKeepIncomplete()) {
+                namespace.putFile(closedFile.withUpload(null));
+                moveIncompleteToTrash(file.id(), publication);
+            } else {
+                namespace.removeFile(file);
+            }
             throw error;
         }
     }
 
     RecoveryTicket startRecovery(FilePath path) throws LeaseFsException {
-        long fileId = namespace.resolveFile(path).id();
+        FileInode file = namespace.resolveFile(path);
+        long fileId = file.id();
+        if (file.upload() != null && !file.upload().getIsComplete()) {
+            // The caller takes the file over, so its upload must not resume.
+            namespace.putFile(file.withUpload(null));
+        }
         revokeLease(fileId);
         return RecoveryTicket.newBuilder()
                 .setFileId(fileId)
@@ -186,11 +216,22 @@ public final class FileEditor {
         if (lease == null || lease.isRevoked()) {
             return;
         }
-        if (lease.publication() != null) {
+        CreateFile publication = lease.publication();
+        if (publication != null
+                && file.upload() == null
+                && !(publication.getKeepIncomplete() && file.chunkCount() > 0)) {
             namespace.removeFile(file);
-        } else {
-            startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+            return;
         }
+        startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+        if (publication != null) {
+            moveIncompleteToTrash(fileId, publication);
+        }
+    }
+
+    private void moveIncompleteToTrash(long fileId, CreateFile publication) {
+        FileInode file = requireNonNull(namespace.findFile(fileId));
+        namespace.moveToTrash(file, publication.getPath(), DeletionCause.INCOMPLETE, file.modificationTimeMillis());
     }
 
     /**
@@ -200,7 +241,7 @@ public final class FileEditor {
     void restartRecovery(long fileId, long timeMillis) {
         FileInode file = requireNonNull(namespace.findFile(fileId));
         Lease lease = getLease(file);
-        file = startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+        file = startEpoch(file.withUpload(null), new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
         if (lease.publication() != null) {
             String path = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration() + "/" + fileId;
             try {

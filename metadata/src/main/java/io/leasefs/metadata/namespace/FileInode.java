@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import io.leasefs.metadata.wire.UploadRecord;
 import io.leasefs.protocol.wire.AddChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param flushPoint the logged flush point, which is the length of a closed file
  * @param chunkCount the next chunk index
  * @param lease null if the file is closed
+ * @param upload null unless the file was created as resumable and has not been taken over
  */
 public record FileInode(
         long id,
@@ -24,7 +26,8 @@ public record FileInode(
         long flushPoint,
         int chunkCount,
         SealedExtents extents,
-        @Nullable Lease lease)
+        @Nullable Lease lease,
+        @Nullable UploadRecord upload)
         implements Inode {
 
     /** Returns whether a writer holds the lease or the file is in recovery. */
@@ -68,7 +71,8 @@ public record FileInode(
                 flushPoint,
                 chunkCount,
                 extents,
-                lease);
+                lease,
+                upload);
     }
 
     FileInode withLease(long epoch, int chunkCount, @Nullable Lease lease) {
@@ -82,16 +86,52 @@ public record FileInode(
                 flushPoint,
                 chunkCount,
                 extents,
-                lease);
+                lease,
+                upload);
+    }
+
+    FileInode withUpload(@Nullable UploadRecord upload) {
+        return new FileInode(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload);
     }
 
     FileInode withRetentionStart(long clockMillis) {
         return new FileInode(
-                id, parentId, name, modificationTimeMillis, clockMillis, epoch, flushPoint, chunkCount, extents, lease);
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                clockMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload);
     }
 
     FileInode withContent(long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease) {
         return new FileInode(
-                id, parentId, name, timeMillis, retentionStartMillis, epoch, flushPoint, chunkCount, extents, lease);
+                id,
+                parentId,
+                name,
+                timeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload);
     }
 }

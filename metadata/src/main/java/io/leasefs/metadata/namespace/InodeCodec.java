@@ -29,6 +29,9 @@ final class InodeCodec {
             if (file.lease() != null) {
                 fileRecord.setLease(encodeLease(file.lease()));
             }
+            if (file.upload() != null) {
+                fileRecord.setUpload(file.upload());
+            }
             record.setFile(fileRecord);
         } else if (inode instanceof DirectoryInode directory) {
             record.setRetentionMillis(directory.retentionMillis());
@@ -74,7 +77,8 @@ final class InodeCodec {
                 file.getFlushPoint(),
                 file.getChunkCount(),
                 SealedExtents.decodeFrom(file),
-                file.hasLease() ? decodeLease(file.getLease()) : null);
+                file.hasLease() ? decodeLease(file.getLease()) : null,
+                file.hasUpload() ? UploadEditor.internRecord(file.getUpload()) : null);
     }
 
     private static LeaseRecord encodeLease(Lease lease) {

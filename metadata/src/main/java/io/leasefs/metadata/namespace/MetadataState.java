@@ -11,6 +11,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
@@ -41,6 +42,7 @@ public final class MetadataState {
     private final Namespace namespace;
     private final FileEditor fileEditor;
     private final TrashEditor trashEditor;
+    private final UploadEditor uploadEditor;
     private final NamespaceLoader namespaceLoader;
     private final Retention retention;
     private final ChunkServerTable chunkServers;
@@ -57,7 +59,8 @@ public final class MetadataState {
         idAllocator = new IdAllocator(header.getIdCounters());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
-        fileEditor = new FileEditor(namespace, idAllocator);
+        fileEditor = new FileEditor(namespace, idAllocator, sessions);
+        uploadEditor = new UploadEditor(namespace, fileEditor, sessions);
         trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
         namespaceLoader = new NamespaceLoader(namespace, idAllocator, trashEditor);
         retention = new Retention(namespace);
@@ -278,6 +281,14 @@ public final class MetadataState {
                 return createResponse(EditResult.newBuilder()
                         .setRecovery(fileEditor.startRecovery(FilePath.parse(request.getRecoverPath()))));
             }
+            case FENCE_UPLOAD -> {
+                return createResponse(EditResult.newBuilder()
+                        .setUpload(uploadEditor.fenceUpload(sessionId, request.getFenceUpload())));
+            }
+            case RESUME_UPLOAD -> {
+                return createResponse(EditResult.newBuilder()
+                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload())));
+            }
             case MAKE_DIRECTORY ->
                 namespace.makeDirectory(
                         FilePath.parse(request.getMakeDirectory().getPath()),
@@ -289,12 +300,7 @@ public final class MetadataState {
                         FilePath.parse(request.getRename().getTargetPath()),
                         request.getRename().getOverwrite(),
                         timeMillis);
-            case DELETE ->
-                namespace.deletePath(
-                        FilePath.parse(request.getDelete().getPath()),
-                        request.getDelete().getRecursive(),
-                        request.getDelete().getPermanent() ? null : DeletionCause.DELETED,
-                        timeMillis);
+            case DELETE -> deletePath(request.getDelete(), timeMillis);
             case RESTORE -> trashEditor.restoreEntry(request.getRestore(), timeMillis);
             case EMPTY_TRASH -> {
                 return createResponse(
@@ -309,6 +315,15 @@ public final class MetadataState {
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
         }
         return EMPTY_EDIT_RESULT;
+    }
+
+    private void deletePath(Delete request, long timeMillis) throws LeaseFsException {
+        FilePath path = FilePath.parse(request.getPath());
+        if (request.hasPrecondition()) {
+            Namespace.checkPrecondition(path, namespace.resolvePath(path), request.getPrecondition());
+        }
+        namespace.deletePath(
+                path, request.getRecursive(), request.getPermanent() ? null : DeletionCause.DELETED, timeMillis);
     }
 
     private void revokeToken(ByteString secretHash) {

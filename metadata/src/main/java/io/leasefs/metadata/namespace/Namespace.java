@@ -6,6 +6,7 @@ import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static io.leasefs.protocol.wire.ErrorCode.IS_DIRECTORY;
 import static io.leasefs.protocol.wire.ErrorCode.NOT_DIRECTORY;
 import static io.leasefs.protocol.wire.ErrorCode.NOT_FOUND;
+import static io.leasefs.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -13,6 +14,7 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.Precondition;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayDeque;
@@ -167,13 +169,27 @@ public final class Namespace {
     Target findFileTarget(CreateFile request) throws LeaseFsException {
         FilePath path = FilePath.parse(request.getPath());
         Target target = findTarget(path, request.getCreateParents());
-        if (target.inode() != null && !request.getOverwrite()) {
+        if (request.hasPrecondition()) {
+            checkPrecondition(path, target.inode(), request.getPrecondition());
+        }
+        if (target.inode() != null && !request.getOverwrite() && !request.getReplaceManifest()) {
             throw createAlreadyExists(path);
         }
         if (target.inode() instanceof DirectoryInode) {
             throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
         }
         return target;
+    }
+
+    static void checkPrecondition(FilePath path, @Nullable Inode inode, Precondition expected) throws LeaseFsException {
+        boolean isUnmodified = !expected.hasLength()
+                || (inode instanceof FileInode file
+                        && !file.isOpen()
+                        && file.flushPoint() == expected.getLength()
+                        && file.modificationTimeMillis() == expected.getModificationTimeMillis());
+        if (inode == null || inode.id() != expected.getInodeId() || !isUnmodified) {
+            throw LeaseFsException.create(PRECONDITION_FAILED, "%s was replaced or modified", path);
+        }
     }
 
     /** Stores {@code file}, which has no parent, at a result of {@link #findFileTarget}. */
@@ -185,6 +201,19 @@ public final class Namespace {
         long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), file.id(), timeMillis);
         putFile(file.withLink(parentId, path.getName()));
+    }
+
+    /** Like {@link #linkFile}, but removes the older of two files. Uploads of one manifest may complete out of order. */
+    void linkManifest(FileInode file, Target target, long timeMillis) {
+        if (target.inode() instanceof FileInode existing) {
+            if (existing.id() > file.id()) {
+                removeFile(requireNonNull(findFile(file.id())));
+                return;
+            }
+            removeChild(existing.parentId(), existing.name(), timeMillis);
+            removeFile(existing);
+        }
+        linkFile(file, new Target(target.path(), target.parentId(), null), timeMillis);
     }
 
     /** Stores a new file, or a new state of a file. */
@@ -256,7 +285,9 @@ public final class Namespace {
     }
 
     void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {
-        removeChild(inode.parentId(), inode.name(), timeMillis);
+        if (inode.parentId() != Inode.NO_PARENT_ID) {
+            removeChild(inode.parentId(), inode.name(), timeMillis);
+        }
         Inode content = inode.withLink(Inode.TRASH_PARENT_ID, path);
         inodes.putInode(content);
         trashEditor.get().addEntry(content, cause, timeMillis);

@@ -1,7 +1,9 @@
 package io.leasefs.metadata.rpc;
 
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.util.List;
@@ -17,6 +19,12 @@ final class EditValidator {
         for (String path : listPaths(request)) {
             FilePath.parse(path);
         }
+        CreateFile create = request.getCreate();
+        if (create.getReplaceManifest() && !(create.getPublishOnClose() && Manifests.isManifest(create.getPath()))) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "replace_manifest requires publish_on_close and a name that ends with .m3u8 or .mpd");
+        }
         if (request.getSerializedSize() > MAX_EDIT_BYTES) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT,
@@ -31,6 +39,8 @@ final class EditValidator {
             case MAKE_DIRECTORY -> List.of(request.getMakeDirectory().getPath());
             case CREATE -> List.of(request.getCreate().getPath());
             case APPEND_PATH -> List.of(request.getAppendPath());
+            case FENCE_UPLOAD -> List.of(request.getFenceUpload().getUpload().getPath());
+            case RESUME_UPLOAD -> List.of(request.getResumeUpload().getUpload().getPath());
             case RENAME ->
                 List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
             case DELETE -> List.of(request.getDelete().getPath());

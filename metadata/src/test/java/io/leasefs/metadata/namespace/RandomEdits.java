@@ -11,13 +11,16 @@ import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EmptyTrash;
+import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.RestoreEntry;
+import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.SetRetention;
+import io.leasefs.protocol.wire.UploadId;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -43,7 +46,14 @@ public final class RandomEdits {
         FileInode file = files.get(random.nextInt(files.size()));
         SealChunks seals = generateSeals(file);
         EditRequest.Builder request = EditRequest.newBuilder();
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(16)) {
+            case 14 ->
+                driver.createEdit(
+                        request.setFenceUpload(FenceUpload.newBuilder().setUpload(generateUploadId(file))));
+            case 15 ->
+                driver.createEdit(request.setResumeUpload(ResumeUpload.newBuilder()
+                        .setUpload(generateUploadId(file))
+                        .setOffset(perturbValue(file.flushPoint()))));
             case 0 -> driver.createEdit(request.setClose(seals));
             case 1 -> driver.createEdit(request.setAbandon(seals.getLease()));
             case 2, 3 ->
@@ -72,6 +82,10 @@ public final class RandomEdits {
                                 .setPipelineId(perturbValue(7))
                                 .addAllMemberStorageIds(List.of(1L, 2L, perturbValue(3))))));
         };
+    }
+
+    private UploadId.Builder generateUploadId(FileInode file) {
+        return UploadId.newBuilder().setFileId(perturbValue(file.id())).setPath(generatePath());
     }
 
     private SealChunks generateSeals(FileInode file) {
@@ -129,6 +143,9 @@ public final class RandomEdits {
                         .setPath(generatePath())
                         .setCreateParents(random.nextBoolean())
                         .setOverwrite(random.nextBoolean())
+                        .setKeepIncomplete(random.nextBoolean())
+                        .setReplaceManifest(random.nextInt(4) == 0)
+                        .setResumable(random.nextBoolean())
                         .setPublishOnClose(random.nextInt(4) == 0));
         };
     }

@@ -1,0 +1,53 @@
+package io.leasefs.client;
+
+import static io.leasefs.client.BlockingCalls.waitForResult;
+
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EditResult;
+import io.leasefs.protocol.wire.FenceUpload;
+import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.ResumeUpload;
+import io.leasefs.protocol.wire.UploadStatus;
+import java.io.IOException;
+
+/** The blocking operations behind HTTP uploads and preconditions. {@code metadata.proto} describes the requests. */
+public final class UploadClient {
+    private final AsyncClient client;
+
+    UploadClient(AsyncClient client) {
+        this.client = client;
+    }
+
+    public LeaseFsOutputStream createFile(CreateFile request) throws IOException {
+        return openWriter(request.getPath(), EditRequest.newBuilder().setCreate(request));
+    }
+
+    /** Revokes the lease of a resumable file, and returns without waiting for the recovery. */
+    public UploadStatus fenceUpload(FenceUpload request) throws IOException {
+        return applyEdit(EditRequest.newBuilder().setFenceUpload(request)).getUpload();
+    }
+
+    /** Opens a suspended upload at its end. Closing the stream completes the upload, and aborting it suspends it. */
+    public LeaseFsOutputStream resumeUpload(ResumeUpload request) throws IOException {
+        return openWriter(
+                request.getUpload().getPath(), EditRequest.newBuilder().setResumeUpload(request));
+    }
+
+    /** Moves a file to the trash or removes an empty directory, if it satisfies {@code precondition}. */
+    public void deletePath(String path, Precondition precondition) throws IOException {
+        applyEdit(EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath(path).setPrecondition(precondition)));
+    }
+
+    private LeaseFsOutputStream openWriter(String path, EditRequest.Builder edit) throws IOException {
+        return new LeaseFsOutputStream(
+                waitForResult(client.openWriter(FilePath.parse(path).toString(), edit)));
+    }
+
+    private EditResult applyEdit(EditRequest.Builder edit) throws IOException {
+        return waitForResult(client.getMetadata().applyEdit(edit)).result();
+    }
+}

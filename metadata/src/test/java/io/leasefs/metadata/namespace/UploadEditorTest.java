@@ -1,0 +1,196 @@
+package io.leasefs.metadata.namespace;
+
+import static io.leasefs.metadata.namespace.StateDriver.createSeal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceUpload;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.ResumeUpload;
+import io.leasefs.protocol.wire.UploadId;
+import io.leasefs.protocol.wire.UploadStatus.State;
+import java.io.IOException;
+import java.util.Collection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The edits behind HTTP uploads: resumption, manifests and preconditions. */
+class UploadEditorTest {
+    private static final String PATH = "/camera/live.m3u8";
+
+    private StateDriver driver;
+
+    @BeforeEach
+    void createState() throws IOException {
+        driver = new StateDriver();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAtRecoveredLengthAndFencesEarlierWriter(boolean isPublishedOnClose) throws IOException {
+        FileLease first = createFile(CreateFile.newBuilder()
+                .setResumable(true)
+                .setPublishOnClose(isPublishedOnClose)
+                .setKeepIncomplete(isPublishedOnClose));
+        assertFailure(resumeUpload(first, 0), ErrorCode.LEASE_HELD);
+        assertThat(fenceUpload(first).getEditResult().getUpload().getState()).isEqualTo(State.RECOVERING);
+        assertFailure(driver.addChunk(first, 1), ErrorCode.LEASE_LOST);
+        finishRecovery(first, 10);
+        driver.reloadState();
+
+        assertThat(listTrash()).hasSize(isPublishedOnClose ? 1 : 0);
+        assertFailure(resumeUpload(first, 9), ErrorCode.LEASE_HELD);
+        FileLease second = resumeUpload(first, 10).getEditResult().getLease().getLease();
+        driver.reloadState();
+        driver.addChunk(second, 1);
+        driver.closeFile(second, 30, createSeal(1, 10, 30));
+
+        assertThat(driver.getFile(PATH).flushPoint()).isEqualTo(30);
+        assertThat(listTrash()).isEmpty();
+        assertThat(fenceUpload(first).getEditResult().getUpload().getState()).isEqualTo(State.COMPLETE);
+        assertFailure(resumeUpload(first, 30), ErrorCode.LEASE_HELD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverEndsUpload(boolean isByAppend) throws IOException {
+        FileLease lease = createFile(CreateFile.newBuilder().setResumable(true));
+        fenceUpload(lease);
+        finishRecovery(lease, 10);
+
+        driver.applyRequest(
+                isByAppend
+                        ? EditRequest.newBuilder().setAppendPath(PATH)
+                        : EditRequest.newBuilder().setRecoverPath(PATH));
+
+        assertFailure(fenceUpload(lease), ErrorCode.LEASE_LOST);
+        assertFailure(resumeUpload(lease, 10), ErrorCode.LEASE_LOST);
+        assertThat(driver.getFile(PATH).isRecovering()).isFalse();
+    }
+
+    @Test
+    void uploadIdMatchesNeitherDeletedFileNorItsSuccessor() throws IOException {
+        FileLease deleted = createFile(CreateFile.newBuilder().setResumable(true));
+        driver.applyRequest(
+                EditRequest.newBuilder().setDelete(Delete.newBuilder().setPath(PATH)));
+        createFile(CreateFile.newBuilder().setResumable(true));
+
+        assertFailure(fenceUpload(deleted), ErrorCode.NOT_FOUND);
+        assertThat(driver.getFile(PATH).isRecovering()).isFalse();
+    }
+
+    @Test
+    void unpublishedFileGoesToTrashIfAbandonedOrIfItsPathIsTaken() throws IOException {
+        var request = CreateFile.newBuilder().setPublishOnClose(true).setKeepIncomplete(true);
+        FileLease abandoned = createFile(request);
+        FileLease late = createFile(request);
+        FileLease published = createFile(request);
+        driver.applyRequest(EditRequest.newBuilder().setAbandon(abandoned));
+        assertThatThrownBy(() -> driver.getFile(PATH)).isInstanceOf(NotFoundException.class);
+
+        driver.closeFile(published, 10, createSeal(0, 0, 10));
+        assertFailure(driver.closeFile(late, 20, createSeal(0, 0, 20)), ErrorCode.ALREADY_EXISTS);
+        driver.reloadState();
+
+        assertThat(listTrash())
+                .allMatch(entry -> entry.cause() == DeletionCause.INCOMPLETE)
+                .extracting(TrashEntry::contentId)
+                .containsExactly(abandoned.getFileId(), late.getFileId());
+        assertThat(driver.getFile(PATH).id()).isEqualTo(published.getFileId());
+    }
+
+    @Test
+    void latestManifestWinsWithoutTrash() throws IOException {
+        var request = CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true);
+        FileLease first = createFile(request);
+        FileLease second = createFile(request);
+        FileLease third = createFile(request);
+
+        for (FileLease lease : new FileLease[] {first, third, second}) {
+            assertThat(driver.closeFile(lease, 10, createSeal(0, 0, 10)).hasFailure())
+                    .isFalse();
+        }
+
+        assertThat(driver.getFile(PATH).id()).isEqualTo(third.getFileId());
+        assertThat(driver.getState().getNamespace().getFileCount()).isOne();
+        assertThat(listTrash()).isEmpty();
+    }
+
+    @Test
+    void checksPreconditionWhenEditIsApplied() throws IOException {
+        var request = CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true);
+        driver.closeFile(createFile(request), 10, createSeal(0, 0, 10));
+        FileInode file = driver.getFile(PATH);
+        var unmodified = Precondition.newBuilder()
+                .setInodeId(file.id())
+                .setLength(10)
+                .setModificationTimeMillis(file.modificationTimeMillis());
+        FileLease replacement = createFile(request.setPrecondition(unmodified));
+        driver.applyRequest(EditRequest.newBuilder().setAppendPath(PATH));
+
+        assertFailure(driver.closeFile(replacement, 5, createSeal(0, 0, 5)), ErrorCode.PRECONDITION_FAILED);
+        assertFailure(deleteFile(unmodified), ErrorCode.PRECONDITION_FAILED);
+        assertFailure(deleteFile(Precondition.newBuilder().setInodeId(file.id() + 1)), ErrorCode.PRECONDITION_FAILED);
+        assertThat(deleteFile(Precondition.newBuilder().setInodeId(file.id())).hasFailure())
+                .isFalse();
+    }
+
+    private FileLease createFile(CreateFile.Builder request) throws IOException {
+        FileLease lease = driver.applyRequest(
+                        EditRequest.newBuilder().setCreate(request.setPath(PATH).setCreateParents(true)))
+                .getEditResult()
+                .getLease()
+                .getLease();
+        driver.addChunk(lease, 0);
+        return lease;
+    }
+
+    private MetadataResponse deleteFile(Precondition.Builder precondition) throws IOException {
+        return driver.applyRequest(EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath(PATH).setPrecondition(precondition)));
+    }
+
+    private MetadataResponse fenceUpload(FileLease lease) throws IOException {
+        return driver.applyRequest(
+                EditRequest.newBuilder().setFenceUpload(FenceUpload.newBuilder().setUpload(createId(lease))));
+    }
+
+    private MetadataResponse resumeUpload(FileLease lease, long offset) throws IOException {
+        return driver.applyRequest(EditRequest.newBuilder()
+                .setResumeUpload(
+                        ResumeUpload.newBuilder().setUpload(createId(lease)).setOffset(offset)));
+    }
+
+    private void finishRecovery(FileLease lease, long length) throws IOException {
+        driver.applyEdit(Edit.newBuilder()
+                .setFinishRecovery(FinishRecovery.newBuilder()
+                        .setFileId(lease.getFileId())
+                        .setEpoch(lease.getEpoch() + 1)
+                        .setLength(length)
+                        .addSeals(createSeal(0, 0, length))));
+    }
+
+    private Collection<TrashEntry> listTrash() {
+        return driver.getState().getNamespace().getTrash().getEntries();
+    }
+
+    private static UploadId createId(FileLease lease) {
+        return UploadId.newBuilder().setPath(PATH).setFileId(lease.getFileId()).build();
+    }
+
+    private static void assertFailure(MetadataResponse response, ErrorCode expectedCode) {
+        assertThat(response.getFailure().getCode()).isEqualTo(expectedCode);
+    }
+}
