@@ -24,8 +24,12 @@ With a 4 MiB image threshold and 10,000 edits/s through 20 failovers, the three 
 
 - A bit flip in the last record must not pass as a torn tail. The length has its own checksum, and a record ends in
   `0xFF`, so "passes the end of the file, or ends in zeros" separates the two. `SegmentLogTest` flips a bit at every
-  offset and tears the file at every offset. A file system that exposes a later page of an unsynced append without an
-  earlier one is reported as damage, which costs a refill and is safe.
+  offset and tears the file at every offset. 
+- Unsynced sectors persist in any order. Treating a hole in the last append as damage seemed to cost only a refill, but
+  one power cut can tear a majority, which then elects nobody, and a sole member refuses to start. Dropping everything
+  after any zero sector needs no format change, but would silently cut a log with a lost write in its middle. So the
+  terminator now marks the first record of each append, and a hole is a tear only if no such record follows it.
+  `SegmentLogTest` loses every subset of an append's sectors at seven alignments.
 - After a failed `fdatasync` the pages may stay cached and clean, and a restarted process would trust them. The segment
   is cut back to its last synced offset before the process exits.
 - JRaft checks an index against the log's bounds, releases its lock, and then reads. A purge in between looks like

@@ -50,6 +50,9 @@ final class AdminStatusCommand extends ConnectedCommand {
             stdout.printLine("");
             stdout.printFields(getCounters(leaderStatus.get()));
         }
+        for (String note : group.listNotes()) {
+            stdout.printLine("%nNote: %s", note);
+        }
         stdout.printLine("%nAlerts: %d", group.getAlerts().size());
         for (ServerAlert entry : group.getAlerts()) {
             stdout.printLine(
@@ -120,6 +123,11 @@ final class AdminStatusCommand extends ConnectedCommand {
             }
             json.writeEndArray();
         }
+        json.writeArrayFieldStart("notes");
+        for (String note : group.listNotes()) {
+            json.writeString(note);
+        }
+        json.writeEndArray();
         json.writeArrayFieldStart("alerts");
         for (ServerAlert entry : group.getAlerts()) {
             json.writeStartObject();

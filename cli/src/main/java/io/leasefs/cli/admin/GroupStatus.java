@@ -2,6 +2,7 @@ package io.leasefs.cli.admin;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -65,6 +66,16 @@ public record GroupStatus(Map<String, MetadataResponse> responsesByAddress) {
                                 status.getServer().getAlertsList().stream(), status.getAlertsList().stream())
                         .map(alert -> new ServerAlert(status.getServer().getAddress(), alert)))
                 .distinct()
+                .toList();
+    }
+
+    /** Returns the lasting properties of the deployment that an operator must know. Unlike alerts they need no action. */
+    List<String> listNotes() {
+        return findLeaderStatus()
+                .or(() -> getStatuses().stream().findFirst())
+                .flatMap(status ->
+                        MetadataNodeConfig.findGroupSizeNote(status.getServer().getMemberAddressesCount()))
+                .stream()
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.protocol.config.Addresses;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -44,6 +45,14 @@ public record MetadataNodeConfig(
             Path dataDirectory,
             MetadataSettings settings) {
         this(clusterId, address, memberAddresses, dataDirectory, settings, DEFAULT_IMAGE_THRESHOLD_BYTES);
+    }
+
+    /** Returns what an operator must know about a group of {@code memberCount} metadata servers, if anything. */
+    public static Optional<String> findGroupSizeNote(int memberCount) {
+        return memberCount == 3
+                ? Optional.of(
+                        "With three metadata servers, one down and another restarting leaves no leader until the third returns or an operator overrides the vote gate. Run five in production.")
+                : Optional.empty();
     }
 
     /** Returns a copy of {@code memberAddresses}, or throws {@link IllegalArgumentException}. */

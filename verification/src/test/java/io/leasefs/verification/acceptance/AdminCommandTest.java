@@ -123,7 +123,8 @@ class AdminCommandTest {
         assertThat(status.findValuesAsText("state")).containsExactly("follower", "unreachable", "follower");
         assertThat(status.findValuesAsText("kind")).contains("vote_gate_closed");
         assertThat(runAdmin("status").assertSuccess().getText())
-                .contains("Leader: none", "cause:", "remedy:", "override-vote-gate " + restartedServer.getAddress());
+                .contains("Leader: none", "cause:", "remedy:", "override-vote-gate " + restartedServer.getAddress())
+                .contains("An override loses nothing if", "Note: With three metadata servers");
 
         runAdmin(
                         "override-vote-gate",

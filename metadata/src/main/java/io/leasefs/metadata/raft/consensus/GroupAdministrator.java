@@ -92,6 +92,12 @@ final class GroupAdministrator {
                         member,
                         knownMembers);
             }
+            if (!transport.isPeerUpgraded(member) && !node.getCurrentConf().contains(PeerId.parsePeer(member))) {
+                throw LeaseFsException.create(
+                        INVALID_ARGUMENT,
+                        "metadata server %s runs an older release than the leader. Upgrade it first",
+                        member);
+            }
         }
         List<PeerId> peers = addresses.stream().map(PeerId::parsePeer).toList();
         Configuration current = node.getCurrentConf();

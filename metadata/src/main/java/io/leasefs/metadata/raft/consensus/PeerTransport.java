@@ -47,6 +47,11 @@ final class PeerTransport implements AutoCloseable {
         return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
     }
 
+    synchronized boolean isPeerUpgraded(String address) {
+        PeerChannel channel = channelsByAddress.get(address);
+        return channel != null && channel.isUpgraded();
+    }
+
     /** Closes the channels to the selected addresses. A later request opens one again. */
     void closeChannels(Predicate<String> isSelected) {
         List<PeerChannel> removedChannels;

@@ -153,6 +153,12 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public boolean areAllMembersUpgraded() {
+        RaftMember current = member;
+        return current != null && current.areAllMembersUpgraded();
+    }
+
+    @Override
     public String getLeaderAddress() {
         RaftMember current = member;
         return current == null ? "" : current.getLeaderAddress();

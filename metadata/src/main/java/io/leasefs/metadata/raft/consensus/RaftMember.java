@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.alert.Alerts;
+import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
@@ -121,6 +122,7 @@ final class RaftMember implements AutoCloseable {
 
     /** Lets the member lead, once the state machine can reach it through the edit log, and starts to probe. */
     void activateMember() {
+        MetadataNodeConfig.findGroupSizeNote(membership.getAddressesCount()).ifPresent(logger::warn);
         bridge.allowLeadership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -175,6 +177,11 @@ final class RaftMember implements AutoCloseable {
     /** Returns the latest known membership, as the same instance until it changes. */
     Membership getMembership() {
         return membership;
+    }
+
+    boolean areAllMembersUpgraded() {
+        return Memberships.listAddresses(membership).stream()
+                .allMatch(member -> member.equals(context.address()) || transport.isPeerUpgraded(member));
     }
 
     void requestImageVerification() {

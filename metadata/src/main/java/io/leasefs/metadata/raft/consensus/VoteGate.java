@@ -136,24 +136,41 @@ final class VoteGate {
                     .filter(peer -> !isCounted(conditionsByPeer.get(peer)))
                     .map(peer -> peer + (conditionsByPeer.containsKey(peer) ? " (has no state)" : " (no response)"))
                     .collect(Collectors.joining(", "));
-            return Optional.of(createAlert("vote_gate_closed", "it waits for " + awaitedPeers));
+            return Optional.of(
+                    createAlert("vote_gate_closed", "it waits for " + awaitedPeers, describeOpeningRisk(position)));
         }
         if (position.isBefore(logFloor)) {
             return Optional.of(createAlert(
                     "vote_gate_awaits_log",
                     "it waits for a member that holds log index %d of term %d, as reported by %s"
-                            .formatted(logFloor.index(), logFloor.term(), logFloorSource)));
+                            .formatted(logFloor.index(), logFloor.term(), logFloorSource),
+                    "This server's log ends at index %d. An override can discard the entries from there to index %d, which may hold acknowledged edits."
+                            .formatted(position.index(), logFloor.index())));
         }
         return Optional.empty();
     }
 
-    private Alert createAlert(String kind, String reason) {
+    /** With intact disks, opening the gate leaves ordinary Raft, which loses nothing. */
+    private String describeOpeningRisk(LogPosition position) {
+        long knownIndex = (position.isBefore(logFloor) ? logFloor : position).index();
+        String loss = "acknowledged edits after log index %d, which only absent servers can hold".formatted(knownIndex);
+        if (!isCounted(initialCondition)) {
+            return "This server has lost its state, so an override can lose %s.".formatted(loss);
+        }
+        if (!conditionsByPeer.values().stream().allMatch(VoteGate::isCounted)) {
+            return "Another server has lost its state, so an override can lose %s.".formatted(loss);
+        }
+        return ("An override loses nothing if no running server's data directory was replaced by an older copy."
+                        + " Otherwise it can lose %s.")
+                .formatted(loss);
+    }
+
+    private Alert createAlert(String kind, String reason, String risk) {
         return Alerts.createAlert(
                 kind,
                 "metadata server %s does not vote: %s".formatted(address, reason),
-                ("Start the named servers with their data. If that is impossible, accept the possible loss"
-                                + " of acknowledged edits with `leasefs admin override-vote-gate %s`.")
-                        .formatted(address));
+                "Start the named servers with their data. If that is impossible, run `leasefs admin override-vote-gate %s`. %s"
+                        .formatted(address, risk));
     }
 
     private List<String> listPeers() {

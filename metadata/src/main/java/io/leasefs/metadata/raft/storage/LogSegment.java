@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import io.leasefs.metadata.raft.StorageDevice;
-import io.leasefs.protocol.Crc32c;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,16 +27,12 @@ import org.slf4j.LoggerFactory;
 /**
  * One file of consecutive log entries, named for its first index. One thread modifies it and any thread reads it.
  *
- * <p>A record is the payload length, the CRC32C of that length, the CRC32C of the payload, the payload and a nonzero
- * terminator. An interrupted append leaves a record that passes the end of the file or ends in zeros. Any other
- * invalid record is damage, even if it is the last one, because it may have been acknowledged.
+ * <p>Only an interrupted append is dropped; see {@link LogRecords}. Any other invalid record is damage, even if it is
+ * the last one, because it may have been acknowledged.
  */
 final class LogSegment implements Closeable {
     private static final Logger logger = LoggerFactory.getLogger(LogSegment.class);
     private static final Pattern NAME_PATTERN = Pattern.compile("(0\\d{18})\\.log");
-    private static final int HEADER_BYTES = 3 * Integer.BYTES;
-    private static final int OVERHEAD_BYTES = HEADER_BYTES + 1;
-    private static final byte TERMINATOR = (byte) 0xff;
 
     private final Path file;
     private final long firstIndex;
@@ -73,22 +68,15 @@ final class LogSegment implements Closeable {
     /** Verifies every record and passes its entry to {@code visitor}. Only the last segment may have a torn tail. */
     void loadEntries(boolean isLastSegment, Consumer<LogEntry> visitor) throws IOException {
         byte[] content = Files.readAllBytes(file);
-        int writtenBytes = content.length;
-        while (isLastSegment && writtenBytes > 0 && content[writtenBytes - 1] == 0) {
-            writtenBytes--;
-        }
+        var records = new LogRecords(content);
         int offset = 0;
-        while (writtenBytes - offset >= HEADER_BYTES) {
-            long endOffset = (long) offset + OVERHEAD_BYTES + readPayloadLength(content, offset, getNextIndex());
-            if (endOffset > writtenBytes) {
-                break;
-            }
-            visitor.accept(decodeRecord(content, offset, getNextIndex()));
-            offset = (int) endOffset;
+        for (int length; (length = records.verifyRecord(offset)) != LogRecords.INVALID_LENGTH; ) {
+            visitor.accept(decodePayload(content, offset, length, getNextIndex()));
+            offset += LogRecords.OVERHEAD_BYTES + length;
             offsets.add(offset);
         }
         if (offset < content.length) {
-            if (!isLastSegment) {
+            if (!isLastSegment || !records.isTornRecord(offset)) {
                 throw createDamageException(getNextIndex());
             }
             logger.warn("Dropping a torn tail of {} bytes from {}", content.length - offset, file);
@@ -102,17 +90,12 @@ final class LogSegment implements Closeable {
     void appendEntries(List<LogEntry> entries, StorageDevice device) throws IOException {
         List<byte[]> payloads = entries.stream().map(V2Encoder.INSTANCE::encode).toList();
         ByteBuffer records = ByteBuffer.allocate(payloads.stream()
-                .mapToInt(payload -> OVERHEAD_BYTES + payload.length)
+                .mapToInt(payload -> LogRecords.OVERHEAD_BYTES + payload.length)
                 .sum());
         int startOffset = getSizeBytes();
         var endOffsets = new IntArrayList(payloads.size());
         for (byte[] payload : payloads) {
-            int headerOffset = records.position();
-            records.putInt(payload.length)
-                    .putInt(Crc32c.computeChecksum(records.slice(headerOffset, Integer.BYTES)))
-                    .putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload)))
-                    .put(payload)
-                    .put(TERMINATOR);
+            LogRecords.putRecord(records, payload);
             endOffsets.add(Math.addExact(startOffset, records.position()));
         }
         records.flip();
@@ -157,7 +140,11 @@ final class LogSegment implements Closeable {
         byte[] record = new byte[offsets.getInt(recordIndex + 1) - offset];
         reader.seek(offset);
         reader.readFully(record);
-        return decodeRecord(record, 0, index);
+        int length = new LogRecords(record).verifyRecord(0);
+        if (length == LogRecords.INVALID_LENGTH) {
+            throw createDamageException(index);
+        }
+        return decodePayload(record, 0, length, index);
     }
 
     void truncateSuffix(long lastIndexKept) throws IOException {
@@ -192,28 +179,9 @@ final class LogSegment implements Closeable {
         writeChannel.close();
     }
 
-    private int readPayloadLength(byte[] content, int offset, long index) throws IOException {
-        ByteBuffer buffer = ByteBuffer.wrap(content);
-        int length = buffer.getInt(offset);
-        if (length < 0
-                || buffer.getInt(offset + Integer.BYTES)
-                        != Crc32c.computeChecksum(buffer.slice(offset, Integer.BYTES))) {
-            throw createDamageException(index);
-        }
-        return length;
-    }
-
-    private LogEntry decodeRecord(byte[] content, int offset, long index) throws IOException {
-        int payloadOffset = offset + HEADER_BYTES;
-        int length = readPayloadLength(content, offset, index);
-        if (length >= content.length - payloadOffset || content[payloadOffset + length] != TERMINATOR) {
-            throw createDamageException(index);
-        }
+    private LogEntry decodePayload(byte[] content, int offset, int length, long index) throws IOException {
+        int payloadOffset = offset + LogRecords.HEADER_BYTES;
         byte[] payload = Arrays.copyOfRange(content, payloadOffset, payloadOffset + length);
-        int expectedChecksum = ByteBuffer.wrap(content).getInt(payloadOffset - Integer.BYTES);
-        if (expectedChecksum != Crc32c.computeChecksum(ByteBuffer.wrap(payload))) {
-            throw createDamageException(index);
-        }
         LogEntry entry;
         try {
             entry = V2Decoder.INSTANCE.decode(payload);

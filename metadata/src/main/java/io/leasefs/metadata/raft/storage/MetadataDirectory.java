@@ -17,7 +17,11 @@ import java.util.Set;
 public final class MetadataDirectory implements Closeable {
     private static final String IDENTITY_FILE = "identity";
     private static final String LOCK_FILE = "lock";
-    private static final String FORMAT_LINE = "metadata.format.version=1";
+    private static final String FORMAT_LINE = "metadata.format.version=2";
+
+    /** Format 2 only adds a record terminator, so the files of format 1 need no conversion. */
+    private static final String PREVIOUS_FORMAT_LINE = "metadata.format.version=1";
+
     private static final String CLUSTER_ID_PREFIX = "cluster.id=";
     private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
             Set.of("lost+found", LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX);
@@ -47,16 +51,29 @@ public final class MetadataDirectory implements Closeable {
             }
         }
         try (var _ = new MetadataDirectory(path)) {
-            String identity = FORMAT_LINE + "\n" + CLUSTER_ID_PREFIX + clusterId + "\n";
-            DurableFiles.replaceFile(path.resolve(IDENTITY_FILE), identity.getBytes(UTF_8));
+            writeIdentity(path, clusterId);
             DurableFiles.syncParent(path);
         }
     }
 
-    /** Locks a directory that was formatted for {@code clusterId}. */
+    /** Locks a directory that was formatted for {@code clusterId}, and raises its format version. */
     public static MetadataDirectory openDirectory(Path path, String clusterId) throws IOException {
-        checkIdentity(path, clusterId);
-        return new MetadataDirectory(path);
+        boolean isCurrentFormat = checkIdentity(path, clusterId).equals(FORMAT_LINE);
+        var directory = new MetadataDirectory(path);
+        if (!isCurrentFormat) {
+            try {
+                writeIdentity(path, clusterId);
+            } catch (IOException e) {
+                directory.close();
+                throw e;
+            }
+        }
+        return directory;
+    }
+
+    private static void writeIdentity(Path path, String clusterId) throws IOException {
+        String identity = FORMAT_LINE + "\n" + CLUSTER_ID_PREFIX + clusterId + "\n";
+        DurableFiles.replaceFile(path.resolve(IDENTITY_FILE), identity.getBytes(UTF_8));
     }
 
     public Path getPath() {
@@ -76,14 +93,15 @@ public final class MetadataDirectory implements Closeable {
         }
     }
 
-    private static void checkIdentity(Path path, String clusterId) throws IOException {
+    /** Returns the line that states the format version. */
+    private static String checkIdentity(Path path, String clusterId) throws IOException {
         Path file = path.resolve(IDENTITY_FILE);
         if (!Files.exists(file)) {
             throw new IOException("data directory %s is not formatted".formatted(path));
         }
         List<String> lines = new String(Files.readAllBytes(file), UTF_8).lines().toList();
         if (lines.size() != 2
-                || !lines.get(0).equals(FORMAT_LINE)
+                || !Set.of(FORMAT_LINE, PREVIOUS_FORMAT_LINE).contains(lines.get(0))
                 || !lines.get(1).startsWith(CLUSTER_ID_PREFIX)) {
             throw new IOException("%s has an unsupported format: expected the lines '%s' and '%s%s'"
                     .formatted(file, FORMAT_LINE, CLUSTER_ID_PREFIX, clusterId));
@@ -93,5 +111,6 @@ public final class MetadataDirectory implements Closeable {
             throw new IOException("data directory %s belongs to cluster %s, not to cluster %s"
                     .formatted(path, storedClusterId, clusterId));
         }
+        return lines.get(0);
     }
 }

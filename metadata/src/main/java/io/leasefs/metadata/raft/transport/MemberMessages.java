@@ -19,6 +19,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
@@ -63,6 +64,7 @@ public final class MemberMessages {
         byte[] body = message.toByteArray();
         return MemberMessage.newBuilder()
                 .setTypeName(message.getDescriptorForType().getFullName())
+                .setLogFormatVersion(MetadataState.LOG_FORMAT_VERSION)
                 .setBody(UnsafeByteOperations.unsafeWrap(body))
                 .setBodyCrc32C(Crc32c.computeChecksum(ByteBuffer.wrap(body)))
                 .build();

@@ -8,6 +8,7 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.MemberMessage;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class PeerChannel {
     private volatile long lastFailureNanos = System.nanoTime() - HEARTBEAT_BACKOFF_NANOS;
     private CompletableFuture<?> awaitedAppend = CompletableFuture.completedFuture(null);
     private long awaitedAppendTerm;
+    private volatile int logFormatVersion;
 
     public PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
         this.restartTracker = restartTracker;
@@ -52,6 +54,11 @@ public final class PeerChannel {
             return limitCalls(heartbeatPermits, () -> startCall(message, RaftSettings.QUORUM_TIMEOUT_MILLIS));
         }
         return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
+    }
+
+    /** Returns whether the member's latest response says that it can apply this release's log entries. */
+    public boolean isUpgraded() {
+        return logFormatVersion >= MetadataState.LOG_FORMAT_VERSION;
     }
 
     public void closeChannel() {
@@ -103,6 +110,7 @@ public final class PeerChannel {
 
         @Override
         public void onNext(MemberMessage message) {
+            logFormatVersion = message.getLogFormatVersion();
             try {
                 response.complete(new PeerResponse(
                         MemberMessages.decodeMessage(message), message.getBootId(), message.getRestartToken()));

@@ -51,6 +51,23 @@ class MembershipTest {
     }
 
     @Test
+    void leaderKnowsWhetherAllMembersAreUpgradedAndAddsNoOlderOne() throws IOException {
+        TestMember leader = group.waitForLeader();
+        assertThat(leader.areAllMembersUpgraded()).isTrue();
+        TestMember follower = group.getOtherMembers(leader).getFirst();
+        follower.isOldRelease = true;
+        waitUntil("the leader sees the old release", () -> !leader.areAllMembersUpgraded());
+        follower.isOldRelease = false;
+        waitUntil("the leader sees the upgrade", leader::areAllMembersUpgraded);
+
+        List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
+        addedMembers.getLast().isOldRelease = true;
+        waitUntil(
+                "the change is refused",
+                () -> group.waitForLeader().setMembers(group.members).contains("runs an older release"));
+    }
+
+    @Test
     void replacesEveryMemberThroughImages() throws IOException {
         group.commitEntriesUntil(
                 "the logs are purged", () -> firstMembers.stream().allMatch(TestMember::hasPurgedLog));

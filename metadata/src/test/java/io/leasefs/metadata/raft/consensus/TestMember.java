@@ -61,6 +61,9 @@ final class TestMember implements StorageDevice {
     /** Runs after this member has handled a peer's response, with the peer and the body of the request. */
     volatile BiConsumer<TestMember, Message> onResponse = (_, _) -> {};
 
+    /** Whether this member's responses lack a log format version, as those of release 0.1.0 do. */
+    volatile boolean isOldRelease;
+
     volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
@@ -184,6 +187,10 @@ final class TestMember implements StorageDevice {
                 .findAny();
     }
 
+    boolean areAllMembersUpgraded() {
+        return log.areAllMembersUpgraded();
+    }
+
     Membership getMembership() {
         return log.getMembership();
     }
@@ -267,6 +274,19 @@ final class TestMember implements StorageDevice {
                 public void start(Listener<R> listener, Metadata headers) {
                     super.start(
                             new SimpleForwardingClientCallListener<>(listener) {
+                                @Override
+                                public void onMessage(R message) {
+                                    super.onMessage(
+                                            peer.isOldRelease
+                                                    ? method.parseResponse(((MemberMessage) message)
+                                                            .toBuilder()
+                                                                    .clearLogFormatVersion()
+                                                                    .build()
+                                                                    .toByteString()
+                                                                    .newInput())
+                                                    : message);
+                                }
+
                                 @Override
                                 public void onClose(Status status, Metadata trailers) {
                                     super.onClose(status, trailers);

@@ -152,4 +152,21 @@ class VoteGateTest {
         assertThat(gate.allowsVoteRequest(false, 6, LogPosition.EMPTY)).isTrue();
         assertThat(gate.findAlert(LogPosition.EMPTY)).isEmpty();
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNVERIFIED, VERIFIED, An override loses nothing if",
+        "INCOMPLETE, VERIFIED, This server has lost its state",
+        "UNVERIFIED, BLANK, Another server has lost its state"
+    })
+    void alertSaysWhatOverrideRisks(Condition ownCondition, Condition peerCondition, String expectedRisk) {
+        VoteGate gate = createGate(3, ownCondition);
+        gate.recordResponse("b", createResponse(peerCondition, 5, FLOOR));
+        var position = new LogPosition(4, 70);
+
+        assertThat(gate.findAlert(position).orElseThrow().getRemedy())
+                .contains(expectedRisk, "acknowledged edits after log index 100");
+        gate.overrideGate();
+        assertThat(gate.findAlert(position).orElseThrow().getRemedy()).contains("ends at index 70", "to index 100");
+    }
 }

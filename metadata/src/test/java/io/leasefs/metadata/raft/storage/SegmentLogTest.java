@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.metadata.raft.StorageDevice;
 import io.leasefs.metadata.raft.consensus.TestGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,5 +132,84 @@ class SegmentLogTest {
         assertThat(fatalErrors).hasSize(1);
         assertThat(log.appendEntry(createEntry(4, 1))).isFalse();
         log.shutdown();
+    }
+
+    /** Writes three appends: entry 1, entries 2 to 4 and, if {@code hasLaterAppend}, entry 5. Returns each end offset. */
+    private int[] writeAppends(int secondAppendOffset, boolean hasLaterAppend) throws IOException {
+        MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        int firstDataBytes = secondAppendOffset - (getRecordBytes(createLargeEntry(1, 200)) - 200);
+        List<LogEntry> entries = IntStream.rangeClosed(1, 5)
+                .mapToObj(index -> createLargeEntry(index, index == 1 ? firstDataBytes : 600))
+                .toList();
+        SegmentLog log = openLog(1 << 20);
+        log.appendEntry(entries.getFirst());
+        log.appendEntries(entries.subList(1, 4));
+        if (hasLaterAppend) {
+            log.appendEntry(entries.getLast());
+        }
+        log.shutdown();
+        int[] endOffsets =
+                entries.stream().mapToInt(SegmentLogTest::getRecordBytes).toArray();
+        Arrays.parallelPrefix(endOffsets, Integer::sum);
+        assertThat(endOffsets[0]).isEqualTo(secondAppendOffset);
+        return endOffsets;
+    }
+
+    private static LogEntry createLargeEntry(long index, int dataBytes) {
+        LogEntry entry = createEntry(index, 1);
+        entry.setData(ByteBuffer.wrap("x".repeat(dataBytes).getBytes(StandardCharsets.UTF_8)));
+        return entry;
+    }
+
+    private static int getRecordBytes(LogEntry entry) {
+        return LogRecords.OVERHEAD_BYTES + V2Encoder.INSTANCE.encode(entry).length;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 502, 508, 509, 510, 511, 512})
+    void dropsUnsyncedAppendOfWhichAnySectorsPersisted(int appendOffset) throws IOException {
+        int[] endOffsets = writeAppends(appendOffset, false);
+        Path segment = DurableFiles.listDirectory(directory).getFirst();
+        byte[] content = Files.readAllBytes(segment);
+        int sectorCount = Math.ceilDiv(content.length, 512);
+        for (int lostSectors = 1; lostSectors < 1 << sectorCount; lostSectors++) {
+            byte[] tornContent = content.clone();
+            for (int offset = appendOffset; offset < content.length; offset++) {
+                if ((lostSectors >> (offset / 512) & 1) == 1) {
+                    tornContent[offset] = 0;
+                }
+            }
+            int mismatchOffset = Arrays.mismatch(content, tornContent);
+            int intactBytes = mismatchOffset < 0 ? content.length : mismatchOffset;
+            Files.write(segment, tornContent);
+
+            SegmentLog log = openLog(1 << 20);
+
+            assertThat(log.getLastLogIndex())
+                    .as("lost sectors %s", Integer.toBinaryString(lostSectors))
+                    .isEqualTo(IntStream.of(endOffsets)
+                            .filter(offset -> offset <= intactBytes)
+                            .count());
+            log.shutdown();
+        }
+    }
+
+    @Test
+    void zeroedSectorBeforeLaterAppendIsDamage() throws IOException {
+        writeAppends(300, true);
+        Path segment = DurableFiles.listDirectory(directory).getFirst();
+        byte[] content = Files.readAllBytes(segment);
+        Arrays.fill(content, 1024, 1536, (byte) 0);
+        Files.write(segment, content);
+
+        assertThatThrownBy(() -> openLog(1 << 20)).hasMessageContaining("damaged record at log index 3");
+    }
+
+    @Test
+    void bitFlipInHeaderThatStartsWithZerosAtSectorEndIsDamage() throws IOException {
+        writeAppends(510, false);
+        TestGroup.flipBit(DurableFiles.listDirectory(directory).getFirst(), 515);
+
+        assertThatThrownBy(() -> openLog(1 << 20)).hasMessageContaining("damaged record at log index 2");
     }
 }
