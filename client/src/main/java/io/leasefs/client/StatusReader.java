@@ -23,6 +23,10 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
     /** How long a listing waits for the visible length of an open file. */
     private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Ends a listing whose directory a file has replaced since the previous page. The file is none of its entries. */
+    private static final DirectoryPage EMPTY_LAST_PAGE =
+            DirectoryPage.newBuilder().setIsDirectory(true).build();
+
     CompletableFuture<FileStatus> getStatus(String path) {
         return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
                 .thenApply(MetadataResponse::getStatus)
@@ -39,7 +43,9 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                                 .setStartAfterName(startAfterName)
                                 .setMaxEntryCount(maxEntryCount)
                                 .setIncludeHealth(includeHealth)))
-                .thenCompose(response -> resolveEntries(path, response.getListing()));
+                .thenApply(MetadataResponse::getListing)
+                .thenApply(page -> page.getIsDirectory() || startAfterName.isEmpty() ? page : EMPTY_LAST_PAGE)
+                .thenCompose(page -> resolveEntries(path, page));
     }
 
     CompletableFuture<List<FileStatus>> listDirectory(String path) {

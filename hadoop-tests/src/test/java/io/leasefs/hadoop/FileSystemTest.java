@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.security.Permission;
@@ -39,6 +40,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.test.LambdaTestUtils;
@@ -113,6 +115,56 @@ final class FileSystemTest {
         }
         assertThat(readText(file)).isEqualTo("never flushed");
         assertThat(((LeaseRecoverable) fileSystem).isFileClosed(file)).isTrue();
+    }
+
+    @Test
+    void abortEndsFileAtLastFlushPoint() throws Exception {
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.writeBytes("flushed");
+            output.hsync();
+            output.writeBytes("dropped");
+            assertThat(output.hasCapability(StreamCapabilities.ABORTABLE_STREAM))
+                    .isTrue();
+            assertThat(output.abort().alreadyClosed()).isFalse();
+            assertThat(output.abort().alreadyClosed()).isTrue();
+            assertThatThrownBy(() -> output.write(1)).isInstanceOf(IOException.class);
+        }
+        LambdaTestUtils.await(60_000, 10, () -> ((LeaseRecoverable) fileSystem).isFileClosed(file));
+        assertThat(readText(file)).isEqualTo("flushed");
+    }
+
+    @Test
+    void listsExactLengthOfOpenFileWhoseServersAnswerLate() throws Exception {
+        List<LocalNode> chunkServers = SharedCluster.getCluster().getChunkServers();
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.writeBytes("flushed");
+            output.hsync();
+            var listing = new FutureTask<>(() -> fileSystem.listStatus(directory));
+            try {
+                for (LocalNode server : chunkServers) {
+                    server.pause();
+                }
+                new Thread(listing).start();
+                // Longer than the client's timeout for the lengths in a listing.
+                Thread.sleep(2000);
+            } finally {
+                for (LocalNode server : chunkServers) {
+                    server.resume();
+                }
+            }
+            assertThat(listing.get()[0].getLen()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void computesChecksumThatIgnoresChunkBoundaries() throws IOException {
+        writeText(file, "123456789", CREATE);
+        writeText(otherFile, "1234", CREATE);
+        assertThat(fileSystem.getFileChecksum(otherFile))
+                .isEqualTo(fileSystem.getFileChecksum(file, 4))
+                .isNotEqualTo(fileSystem.getFileChecksum(file));
+        writeText(otherFile, "56789", APPEND);
+        assertThat(fileSystem.getFileChecksum(otherFile)).isEqualTo(fileSystem.getFileChecksum(file));
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
 import io.netty.channel.epoll.Epoll;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs separate JVMs with only the adapter jar and Hadoop's client jars, on Java 17 if it is installed. */
 final class ShadedJarTest {
@@ -27,6 +31,8 @@ final class ShadedJarTest {
 
     @TempDir
     Path temporaryDirectory;
+
+    private boolean usesOldestHadoop;
 
     @Test
     void containsOnlyClassesInItsOwnPackage() throws IOException {
@@ -40,15 +46,48 @@ final class ShadedJarTest {
 
     @Test
     void runsProgramThatExitsByItself() throws Exception {
+        compileProgram("RecordingProgram");
+        assertThat(runJava("RecordingProgram", ROOT_URI + "program/recording"))
+                .isEqualTo("recorded\nepoll " + Epoll.isAvailable() + "\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsFlushedStreamAtItsLastFlushPointAtShutdown(boolean isOldestHadoop) throws Exception {
+        usesOldestHadoop = isOldestHadoop;
+        String directory = "/shutdown-" + isOldestHadoop;
+        compileProgram("ExitingProgram");
+        runJava("ExitingProgram", ROOT_URI + directory);
+
+        try (var client = LeaseFsClient.connect(
+                ClientConfig.load(SharedCluster.getCluster().getClientConfigFile()))) {
+            assertThat(client.recoverLease(directory + "/flushed")).isEqualTo(1000);
+            assertThat(client.recoverLease(directory + "/unflushed")).isEqualTo(333);
+            assertThat(client.recoverLease(directory + "/closed")).isEqualTo(1333);
+        }
+    }
+
+    @Test
+    void servesBothSchemesWithOldestHadoop() throws Exception {
+        usesOldestHadoop = true;
+        Path textFile = Files.writeString(temporaryDirectory.resolve("text"), "123456789");
+        Files.writeString(temporaryDirectory.resolve("core-site.xml"), "<configuration/>");
+
+        assertThat(runShell("-cat", textFile.toUri().toString())).isEqualTo("123456789");
+        runShell("-put", textFile.toString(), ROOT_URI + "oldest");
+        assertThat(runShell("-cat", ROOT_URI + "oldes*")).isEqualTo("123456789");
+        // The check value of CRC32C.
+        assertThat(runShell("-checksum", ROOT_URI + "oldest")).contains("COMPOSITE-CRC32C", "e3069283");
+    }
+
+    private void compileProgram(String className) throws Exception {
         String sourceFile =
-                Path.of(Resources.getResource("RecordingProgram.java").toURI()).toString();
+                Path.of(Resources.getResource(className + ".java").toURI()).toString();
         String[] compilerArguments = {
             "--release", "17", "-cp", getClasspath(), "-d", temporaryDirectory.toString(), sourceFile
         };
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments))
                 .isZero();
-        assertThat(runJava("RecordingProgram", ROOT_URI + "program/recording"))
-                .isEqualTo("recorded\nepoll " + Epoll.isAvailable() + "\n");
     }
 
     @Test
@@ -113,8 +152,11 @@ final class ShadedJarTest {
 
     /** Hadoop's client jars do not bundle their logging API, so its jar comes with them. */
     private String getClasspath() {
-        return Stream.of("leasefs-hadoop-", "hadoop-client-api-", "hadoop-client-runtime-", "slf4j-api-")
-                .map(ShadedJarTest::findJar)
+        Stream<String> hadoopJars = usesOldestHadoop
+                ? Stream.of(Path.of("target/oldest-hadoop").toFile().listFiles())
+                        .map(File::getAbsolutePath)
+                : Stream.of(findJar("hadoop-client-api-"), findJar("hadoop-client-runtime-"));
+        return Stream.concat(hadoopJars, Stream.of(findJar("leasefs-hadoop-"), findJar("slf4j-api-")))
                 .collect(joining(File.pathSeparator, "", File.pathSeparator + temporaryDirectory));
     }
 

@@ -28,7 +28,7 @@ public final class LeaseFsAbstractFileSystem extends DelegateToFileSystem {
     private static final Map<ClientConfig, LeaseFsClient> SHARED_CLIENTS = new ConcurrentHashMap<>();
 
     public LeaseFsAbstractFileSystem(URI uri, Configuration configuration) throws IOException, URISyntaxException {
-        super(uri, new SharedClientFileSystem(), configuration, LeaseFsFileSystem.SCHEME, false);
+        super(uri, new SharedClientFileSystem(), configuration, LeaseFsBaseFileSystem.SCHEME, false);
     }
 
     @Override
@@ -61,11 +61,11 @@ public final class LeaseFsAbstractFileSystem extends DelegateToFileSystem {
         return getDelegate().listStatusIterator(path);
     }
 
-    private LeaseFsFileSystem getDelegate() {
-        return (LeaseFsFileSystem) fsImpl;
+    private LeaseFsBaseFileSystem getDelegate() {
+        return (LeaseFsBaseFileSystem) fsImpl;
     }
 
-    private static final class SharedClientFileSystem extends LeaseFsFileSystem {
+    private static final class SharedClientFileSystem extends LeaseFsBaseFileSystem {
         @Override
         LeaseFsClient connectClient(ClientConfig config) {
             return SHARED_CLIENTS.computeIfAbsent(config, LeaseFsClient::connect);

@@ -5,7 +5,6 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.FilePath;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,18 +25,12 @@ public final class DiskUsageCommand extends ClientCommand {
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
-        runOnEachPath(paths, path -> sumLengths(new Listings(client, false), path, true));
-    }
-
-    private long sumLengths(Listings listings, String path, boolean shouldPrint) throws IOException {
-        var totalBytes = new AtomicLong();
-        listings.visitEntries(
-                path,
-                entry -> totalBytes.addAndGet(
-                        entry.isDirectory() ? sumLengths(listings, entry.path(), !isSummary) : entry.length()));
-        if (shouldPrint) {
-            stdout.printLine("%s\t%s", sizeOption.formatSize(totalBytes.get()), path);
-        }
-        return totalBytes.get();
+        runOnEachPath(
+                paths,
+                path -> new Listings(client, false).visitTree(path, _ -> {}, (treePath, totalBytes) -> {
+                    if (!isSummary || treePath.equals(path)) {
+                        stdout.printLine("%s\t%s", sizeOption.formatSize(totalBytes), treePath);
+                    }
+                }));
     }
 }

@@ -14,11 +14,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "get", description = "Copy a file out of LeaseFS. A failed copy leaves LOCAL as it was.")
+@Command(
+        name = "get",
+        description = "Copy a file or tree out of LeaseFS. A failed copy leaves the local file as it was.")
 public final class GetCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "PATH", description = "The file. An open one ends at its last flush.")
     FilePath path;
@@ -26,24 +30,72 @@ public final class GetCommand extends ClientCommand {
     @Parameters(index = "1", paramLabel = "LOCAL", description = "The local file, its directory, or - for stdout.")
     Path localPath;
 
+    @Option(
+            names = {"-r", "--recursive"},
+            description = "Copy a directory to LOCAL, or into it if it exists.")
+    boolean isRecursive;
+
     @Mixin
     StreamCopier copier;
 
     @Override
+    protected void validateOptions() {
+        if (isRecursive && localPath.toString().equals("-")) {
+            throw createUsageError("--recursive cannot write to stdout");
+        }
+    }
+
+    @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
+        Path localFile = Files.isDirectory(localPath) ? localPath.resolve(path.getName()) : localPath;
+        if (isRecursive && Listings.isDirectory(client, path.toString())) {
+            copyTree(client, localFile);
+            return;
+        }
         try (LeaseFsInputStream input = client.openFile(path.toString())) {
-            Path localFile = Files.isDirectory(localPath) ? localPath.resolve(path.getName()) : localPath;
             if (localPath.toString().equals("-")) {
                 copier.copyWithProgress(input, stdout, input.getLength());
-            } else if (!Files.exists(localFile)) {
-                replaceFile(input, localFile.toAbsolutePath());
-            } else if (Files.isRegularFile(localFile)) {
-                replaceFile(input, localFile.toRealPath());
             } else {
-                // A rename would replace the device or the pipe.
-                try (OutputStream output = Files.newOutputStream(localFile)) {
-                    copier.copyWithProgress(input, output, input.getLength());
-                }
+                copier.runWithProgress(input.getLength(), () -> writeFile(input, localFile));
+            }
+        }
+    }
+
+    private void copyTree(LeaseFsClient client, Path localDirectory) throws IOException {
+        var listings = new Listings(client, false);
+        var totalBytes = new AtomicLong();
+        if (!copier.isQuiet) {
+            listings.visitTree(path.toString(), _ -> {}, (_, treeBytes) -> totalBytes.set(treeBytes));
+        }
+        Files.createDirectories(localDirectory);
+        int prefixLength = path.isRoot() ? 0 : path.toString().length();
+        copier.runWithProgress(totalBytes.get(), () -> {
+            try (var copies = new ParallelCopies(this::reportFailure)) {
+                listings.visitTree(path.toString(), entry -> {
+                    Path localFile = Path.of(localDirectory + entry.path().substring(prefixLength));
+                    if (entry.isDirectory()) {
+                        Files.createDirectories(localFile);
+                    } else {
+                        copies.startCopy(entry.path(), () -> {
+                            try (LeaseFsInputStream input = client.openFile(entry.path())) {
+                                writeFile(input, localFile);
+                            }
+                        });
+                    }
+                });
+            }
+        });
+    }
+
+    private void writeFile(LeaseFsInputStream input, Path localFile) throws IOException {
+        if (!Files.exists(localFile)) {
+            replaceFile(input, localFile.toAbsolutePath());
+        } else if (Files.isRegularFile(localFile)) {
+            replaceFile(input, localFile.toRealPath());
+        } else {
+            // A rename would replace the device or the pipe.
+            try (OutputStream output = Files.newOutputStream(localFile)) {
+                copier.copyBytes(input, output);
             }
         }
     }
@@ -60,7 +112,7 @@ public final class GetCommand extends ClientCommand {
             if (Files.exists(localFile)) {
                 Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(localFile));
             }
-            copier.copyWithProgress(input, Channels.newOutputStream(channel), input.getLength());
+            copier.copyBytes(input, Channels.newOutputStream(channel));
             channel.force(false);
             Files.move(temporaryFile, localFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {

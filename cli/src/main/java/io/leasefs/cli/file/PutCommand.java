@@ -7,14 +7,22 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "put", description = "Copy a local file into LeaseFS. It appears whole or not at all.")
+@Command(name = "put", description = "Copy a local file or tree into LeaseFS. Each file appears whole or not at all.")
 public final class PutCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "LOCAL", description = "The local file, or - for stdin.")
     Path localPath;
@@ -31,6 +39,11 @@ public final class PutCommand extends ClientCommand {
             description = "Replace an existing file.")
     boolean shouldOverwrite;
 
+    @Option(
+            names = {"-r", "--recursive"},
+            description = "Copy a directory to PATH, or into it if it exists. Symbolic links are followed.")
+    boolean isRecursive;
+
     @Mixin
     StreamCopier copier;
 
@@ -40,31 +53,95 @@ public final class PutCommand extends ClientCommand {
             if (target.hasTrailingSlash()) {
                 throw createUsageError("PATH must name a file when LOCAL is -");
             }
-            publishFile(client, System.in, 0, target.path().toString());
+            copier.runWithProgress(
+                    0, () -> publishFile(client, System.in, target.path().toString()));
             return;
         }
-        if (Files.isDirectory(localPath)) {
-            throw new IOException(localPath + ": Is a directory");
+        boolean isDirectory = Files.isDirectory(localPath);
+        if (isDirectory && !isRecursive) {
+            throw new IOException(localPath + ": Is a directory; --recursive copies it");
         }
-        try (InputStream input = Files.newInputStream(localPath)) {
-            publishFile(
-                    client,
-                    input,
-                    Files.size(localPath),
-                    target.resolveName(client, localPath.getFileName().toString()));
+        // As with cp, DIRECTORY/. names the content of a directory.
+        String name = Objects.toString(localPath.getFileName(), ".");
+        String path =
+                name.equals(".") || name.equals("..") ? target.path().toString() : target.resolveName(client, name);
+        if (isDirectory) {
+            copyTree(client, path);
+        } else {
+            copier.runWithProgress(Files.size(localPath), () -> publishFile(client, localPath, path));
         }
     }
 
-    private void publishFile(LeaseFsClient client, InputStream input, long totalBytes, String path) throws IOException {
+    private void copyTree(LeaseFsClient client, String path) throws IOException {
+        var totalBytes = new AtomicLong();
+        if (!copier.isQuiet) {
+            visitLocalTree(
+                    (_, attributes) -> totalBytes.addAndGet(attributes.isRegularFile() ? attributes.size() : 0),
+                    (_, _) -> {});
+        }
+        client.createDirectory(path, true);
+        copier.runWithProgress(totalBytes.get(), () -> {
+            try (var copies = new ParallelCopies(this::reportFailure)) {
+                visitLocalTree(
+                        (file, attributes) -> copies.startCopy(file.toString(), () -> {
+                            String filePath = path + "/" + localPath.relativize(file);
+                            if (attributes.isDirectory()) {
+                                client.createDirectory(filePath, true);
+                            } else if (attributes.isRegularFile()) {
+                                publishFile(client, file, filePath);
+                            } else {
+                                throw new IOException("it is neither a regular file nor a directory");
+                            }
+                        }),
+                        (file, error) -> copies.reportFailure(file.toString(), error));
+            }
+        });
+    }
+
+    private void visitLocalTree(
+            BiConsumer<Path, BasicFileAttributes> visitor, BiConsumer<Path, IOException> failureListener)
+            throws IOException {
+        Files.walkFileTree(
+                localPath, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+                        return visitFile(directory, attributes);
+                    }
+
+                    @Override
+                    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                        visitor.accept(file, attributes);
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path file, IOException error) {
+                        failureListener.accept(file, error);
+                        return FileVisitResult.CONTINUE;
+                    }
+                });
+    }
+
+    private void publishFile(LeaseFsClient client, Path localFile, String path) throws IOException {
+        try (InputStream input = Files.newInputStream(localFile)) {
+            publishFile(client, input, path);
+        }
+    }
+
+    private void publishFile(LeaseFsClient client, InputStream input, String path) throws IOException {
         var options = CreateOptions.DEFAULT
                 .withOverwrite(shouldOverwrite)
                 .withCreateParents(true)
                 .withPublishOnClose(true);
         try {
-            // No try-with-resources: a close after a failed read would publish a partial file. Closing the client
-            // aborts the stream instead.
+            // No try-with-resources: a close after a failed read would publish a partial file.
             LeaseFsOutputStream output = client.createFile(path, options);
-            copier.copyWithProgress(input, output, totalBytes);
+            try {
+                copier.copyBytes(input, output);
+            } catch (IOException error) {
+                output.abort();
+                throw error;
+            }
             output.close();
         } catch (AlreadyExistsException error) {
             throw new IOException(error.getMessage() + "; --overwrite replaces a file", error);

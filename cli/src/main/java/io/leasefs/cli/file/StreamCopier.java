@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Option;
 
-/** Copies a stream, and reports the progress of a long copy on stderr. */
+/** Copies streams, and reports the progress of a long copy on stderr. */
 final class StreamCopier {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final long FIRST_REPORT_MILLIS = 2000;
@@ -26,6 +26,10 @@ final class StreamCopier {
 
     private final AtomicLong copiedBytes = new AtomicLong();
 
+    interface CopyTask {
+        void runCopy() throws IOException;
+    }
+
     /** Copies without reporting progress. */
     static void copyStream(InputStream input, OutputStream output) throws IOException {
         new StreamCopier().copyBytes(input, output);
@@ -33,22 +37,27 @@ final class StreamCopier {
 
     /** Copies with progress. {@code totalBytes} is 0 if it is unknown. */
     void copyWithProgress(InputStream input, OutputStream output, long totalBytes) throws IOException {
+        runWithProgress(totalBytes, () -> copyBytes(input, output));
+    }
+
+    /** Runs {@code task}, and reports the sum of its calls of {@link #copyBytes}, which any thread may make. */
+    void runWithProgress(long totalBytes, CopyTask task) throws IOException {
         if (isQuiet) {
-            copyBytes(input, output);
+            task.runCopy();
             return;
         }
         var completion = new CountDownLatch(1);
         // A thread of its own, so that a stalled copy is reported too.
         Thread reporter = Thread.ofPlatform().name("progress").start(() -> reportProgress(completion, totalBytes));
         try {
-            copyBytes(input, output);
+            task.runCopy();
         } finally {
             completion.countDown();
             Uninterruptibles.joinUninterruptibly(reporter);
         }
     }
 
-    private void copyBytes(InputStream input, OutputStream output) throws IOException {
+    void copyBytes(InputStream input, OutputStream output) throws IOException {
         byte[] buffer = new byte[BUFFER_BYTES];
         for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
             output.write(buffer, 0, byteCount);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.ListingPage;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.testkit.SeededContent;
 import java.io.File;
 import java.io.IOException;
@@ -88,6 +90,53 @@ class FileCommandTest {
                 .isEqualTo(BYTES);
 
         commands.runCommand("get", "/sample", localDirectory + "/absent/file").assertFailure("absent", "No such file");
+    }
+
+    @Test
+    void copiesTreeInAndOutAndContinuesAfterAFailedFile() throws Exception {
+        Path source = localDirectory.resolve("tree");
+        Files.createDirectories(source.resolve("empty"));
+        Files.write(Files.createDirectories(source.resolve("a/b")).resolve("12:00 é.ts"), BYTES);
+        for (int index = 0; index < 40; index++) {
+            Files.writeString(source.resolve("a/" + index), "text " + index);
+        }
+        commands.runCommand("put", "-r", source.toString(), "/trees/").assertSuccess();
+        Files.writeString(source.resolve("new"), "new");
+        commands.runCommand("put", "-r", source + "/.", "/trees/tree").assertFailure("/trees/tree/a/7", "--overwrite");
+
+        Path copy = localDirectory.resolve("copy");
+        commands.runCommand("get", "-r", "/trees/tree", copy.toString()).assertSuccess();
+        assertThat(new ProcessBuilder("diff", "-r", source.toString(), copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    @Test
+    void traversesTheLongestPath() throws Exception {
+        String path = "/d".repeat(FilePath.MAX_PATH_BYTES / 2);
+        cluster.writeFile(path, CONTENT, 5);
+
+        assertThat(commands.runCommand("du", "-s", "/d").assertSuccess().getText())
+                .isEqualTo("5\t/d\n");
+        assertThat(commands.runCommand("ls", "-R", "/d").assertSuccess().getLines())
+                .hasSize(2047)
+                .endsWith(path);
+        assertThat(commands.runCommand("fsck", "/d").getText()).contains("1 files, 1 chunks");
+        cluster.client().deletePathPermanently("/d", true);
+    }
+
+    @Test
+    void endsPagedListingWhenFileReplacesItsDirectory() throws Exception {
+        cluster.client().createDirectory("/replaced/a", true);
+        cluster.client().createDirectory("/replaced/b", true);
+        assertThat(cluster.client().listDirectoryPage("/replaced", "", 1, false).hasMore())
+                .isTrue();
+        cluster.client().deletePath("/replaced", true);
+        cluster.writeFile("/replaced", CONTENT, 1);
+
+        assertThat(cluster.client().listDirectoryPage("/replaced", "a", 1, false))
+                .isEqualTo(new ListingPage(List.of(), false, true));
     }
 
     @Test
