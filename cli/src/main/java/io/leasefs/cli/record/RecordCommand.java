@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "record",
         description = {
             "Record stdin, and print the acknowledged length after each flush.",
-            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS or fragmented MP4."
+            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS, fragmented MP4 or Matroska."
         })
 public final class RecordCommand extends ClientCommand {
     private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);

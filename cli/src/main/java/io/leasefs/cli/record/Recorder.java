@@ -67,7 +67,7 @@ final class Recorder {
         boolean hasProducerFailed = hasInputEnded && !isRegularFile && writer.isTruncated();
         closeOutput(output, hasInputEnded && !hasProducerFailed ? writer::closeAtEnd : () -> closeAtBoundary(writer));
         if (hasProducerFailed) {
-            throw new IOException("stdin ended inside an MPEG-TS packet or MP4 fragment, so the file ends at the last"
+            throw new IOException("stdin ended inside a packet, fragment or cluster, so the file ends at the last"
                     + " container boundary; 'leasefs put' stores every byte");
         }
     }

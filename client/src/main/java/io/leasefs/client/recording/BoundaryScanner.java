@@ -8,25 +8,54 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the boundaries of a stream: the offsets at which it can end without a partial frame. It recognizes MPEG-TS
- * and fragmented MP4 by their content. In other data every offset is a boundary. Not thread-safe.
+ * Finds the boundaries of a stream: the offsets at which it can end without a partial frame. It recognizes MPEG-TS,
+ * fragmented MP4 and Matroska by their content. In other data every offset is a boundary. Not thread-safe.
  */
 public final class BoundaryScanner {
     /** A boundary is reported at the latest when this many bytes after it have been scanned. */
-    public static final int MAX_LOOKAHEAD_BYTES = TransportStreamParser.PACKET_BYTES;
+    public static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
 
-    private static final int SIGNATURE_BYTES = 8;
-    private static final Pattern MP4_SIGNATURE = Pattern.compile("(?s)\\x00\\x00..(ftyp|styp|moof)");
+    private static final int SIGNATURE_BYTES = 24;
+    private static final Pattern MP4_SIGNATURE = Pattern.compile(
+            "(?s)\\x00...(ftyp|styp|moov|moof|sidx|ssix|emsg|prft|free|skip|wide|uuid|meta|pdin|mdat|mfra)");
 
-    /** The header of a packet that starts a table. Any other start is recognized only after several packets. */
-    private static final Pattern TRANSPORT_STREAM_SIGNATURE = Pattern.compile("\\x47\\x40[\\x00-\\x1f][\\x10-\\x3f]");
+    /** The usual start, with a table. The parser recognizes any other start once it has the whole header. */
+    private static final Pattern TRANSPORT_STREAM_SIGNATURE =
+            Pattern.compile("(?s)\\x47\\x40[\\x00-\\x1f][\\x10-\\x3f]..");
+
+    /** The id of the EBML header, or of a cluster. */
+    private static final Pattern MATROSKA_SIGNATURE = Pattern.compile("\\x1A\\x45\\xDF\\xA3|\\x1F\\x43\\xB6\\x75");
+
+    /** Also the start of a block or block group. It is too short to be trusted at the start of a stream. */
+    private static final Pattern MATROSKA_CONTINUATION_SIGNATURE = Pattern.compile(("(?s)" + MATROSKA_SIGNATURE
+                    + "|\\xA3SIZE[\\x81-\\x88]..[\\x00-\\x07\\x80-\\x87]|\\xA0SIZE\\xA1SIZE[\\x81-\\x88]")
+            .replace("SIZE", "([\\x80-\\xFE]|[\\x40-\\x7F].|[\\x20-\\x3F]..|\\x10...|\\x01\\x00{4}...)"));
 
     private final ByteBuffer signature = ByteBuffer.allocate(SIGNATURE_BYTES);
+    private final ScanResults results;
+    private Pattern matroskaSignature = MATROSKA_SIGNATURE;
     private @Nullable ContainerParser parser;
+    private long offset;
+
+    public BoundaryScanner() {
+        this(null);
+    }
+
+    public BoundaryScanner(@Nullable SplitListener listener) {
+        results = new ScanResults(listener);
+    }
+
+    /** Returns a scanner for the rest of a stream, from one of its boundaries on. Its offsets count from there. */
+    public static BoundaryScanner createForContinuation() {
+        var scanner = new BoundaryScanner();
+        scanner.matroskaSignature = MATROSKA_CONTINUATION_SIGNATURE;
+        return scanner;
+    }
 
     /** Scans the remaining bytes of {@code bytes}, and does not change its position. */
     public void scanBytes(ByteBuffer bytes) {
         ByteBuffer unscanned = bytes.slice();
+        offset += unscanned.remaining();
         while (parser == null && unscanned.hasRemaining()) {
             signature.put(unscanned.get());
             parser =
@@ -37,12 +66,37 @@ public final class BoundaryScanner {
         }
         if (parser != null) {
             parser.parseBytes(unscanned);
+            if (parser.getFormat() == ContainerFormat.UNSTRUCTURED) {
+                results.addBoundary(offset);
+            }
         }
+    }
+
+    /**
+     * Continues a stream of which this scanner has seen only the header of an {@link EntryPoint}. The next byte has the
+     * stream offset {@code boundary}, which must be a boundary.
+     */
+    public void resumeAtBoundary(long boundary) {
+        if (parser == null) {
+            parser = new TransportStreamParser(results);
+        }
+        offset = boundary;
+        results.addBoundary(boundary);
+        parser.resumeAtBoundary(boundary);
     }
 
     /** Returns the last boundary among the scanned bytes, or 0. It never decreases. */
     public long getBoundary() {
-        return parser == null ? 0 : parser.getBoundary();
+        return results.getBoundary();
+    }
+
+    /** Returns an offset such that no offset between the last boundary and it can still become a boundary. */
+    public long getSettledOffset() {
+        return parser == null ? 0 : Math.max(getBoundary(), Math.min(offset, parser.getSettledOffset()));
+    }
+
+    public ContainerFormat getFormat() {
+        return parser == null ? ContainerFormat.UNSTRUCTURED : parser.getFormat();
     }
 
     /** Returns whether the scanned bytes end inside a packet or fragment, where no complete stream can end. */
@@ -52,15 +106,18 @@ public final class BoundaryScanner {
 
     /** Returns null if {@code prefix} is a proper prefix of a signature. */
     @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
-    private static @Nullable ContainerParser selectParser(String prefix) {
+    private @Nullable ContainerParser selectParser(String prefix) {
         Matcher mp4 = MP4_SIGNATURE.matcher(prefix);
         if (mp4.matches()) {
-            return new FragmentedMp4Parser();
+            return new FragmentedMp4Parser(results);
+        }
+        Matcher matroska = matroskaSignature.matcher(prefix);
+        if (matroska.matches()) {
+            return new MatroskaParser(results);
         }
         Matcher transportStream = TRANSPORT_STREAM_SIGNATURE.matcher(prefix);
-        if (transportStream.matches()) {
-            return new TransportStreamParser(true);
-        }
-        return mp4.hitEnd() || transportStream.hitEnd() ? null : new TransportStreamParser(false);
+        boolean isIncomplete =
+                mp4.hitEnd() || matroska.hitEnd() || (!transportStream.matches() && transportStream.hitEnd());
+        return isIncomplete ? null : new TransportStreamParser(results);
     }
 }

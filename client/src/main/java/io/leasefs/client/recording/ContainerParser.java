@@ -2,13 +2,20 @@ package io.leasefs.client.recording;
 
 import java.nio.ByteBuffer;
 
-/** Finds the boundaries of one container format in a stream, in bounded memory. No input makes it throw. */
+/** Parses one container format into {@link ScanResults}, in bounded memory. No input makes it throw. */
 interface ContainerParser {
     /** Consumes the remaining bytes of {@code bytes}, which continue the stream. */
     void parseBytes(ByteBuffer bytes);
 
-    /** Returns the last boundary. Where the stream does not have the format, that is the end of the parsed bytes. */
-    long getBoundary();
+    /** See {@link BoundaryScanner#resumeAtBoundary}. */
+    void resumeAtBoundary(long boundary);
+
+    ContainerFormat getFormat();
+
+    /** Returns the lowest offset that can still become a boundary, or any offset past the parsed bytes. */
+    default long getSettledOffset() {
+        return Long.MAX_VALUE;
+    }
 
     /** Returns whether the parsed bytes end inside a packet or fragment, where no complete stream can end. */
     boolean isTruncated();

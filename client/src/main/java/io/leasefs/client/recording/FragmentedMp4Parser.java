@@ -1,84 +1,180 @@
 package io.leasefs.client.recording;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.google.protobuf.ByteString;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Set;
 
 /**
- * Finds the ends of the fragments of an ISO base media file. It reads box headers only, so a box's size never causes
- * an allocation. An MP4 that is not fragmented, or that has an invalid or oversized box, is unstructured from there on.
+ * Finds the ends of the fragments of an ISO base media file: the ends of the top-level boxes with which all samples that
+ * a {@code moof} box lists have arrived. An MP4 without fragments is unstructured.
  */
-final class FragmentedMp4Parser implements ContainerParser {
-    /** Bounds the bytes that a false box size can keep from being flushed. */
-    private static final long MAX_FRAGMENT_BYTES = 256 << 20;
+final class FragmentedMp4Parser extends ElementParser {
+    private static final Set<String> PARSED_TYPES = Set.of("ftyp", "moov", "moof");
+    private static final int FTYP = 0x66747970;
+    private static final int MOOV = 0x6D6F6F76;
+    private static final int MOOF = 0x6D6F6F66;
 
-    private static final int TYPE_OFFSET = 4;
-    private static final int HEADER_BYTES = 8;
-    private static final int LARGE_HEADER_BYTES = 16;
+    /** If this many {@code moof} boxes follow one whose samples are still missing, its sizes were false. */
+    private static final int MAX_INTERLEAVED_FRAGMENT_COUNT = 16;
 
-    /** This value of the 32-bit size means that a 64-bit size follows the type. */
-    private static final int LARGE_SIZE_MARKER = 1;
+    private Mp4Movie movie = Mp4Movie.UNKNOWN;
+    private ByteString fileType = ByteString.EMPTY;
+    private String boxType = "";
+    private long boxOffset;
 
-    private final ByteBuffer header = ByteBuffer.allocate(LARGE_HEADER_BYTES);
-    private long offset;
-    private long nextHeaderOffset;
-    private long boundary;
-    private boolean isNextHeaderAtBoundary;
+    /** The stream offset that absolute offsets are relative to, or -1 if bytes are missing since then. */
+    private long fileStartOffset = -1;
+
+    /** The end of the samples that the {@code moof} boxes so far have listed. */
+    private long dataEndOffset;
+
+    private int incompleteFragmentCount;
+    private boolean hasMovie;
     private boolean isFragmented;
     private boolean isMediaDataExpected;
-    private boolean isUnstructured;
 
-    @Override
-    public void parseBytes(ByteBuffer bytes) {
-        while (bytes.hasRemaining()) {
-            if (isUnstructured || offset < nextHeaderOffset) {
-                int skippedBytes = isUnstructured
-                        ? bytes.remaining()
-                        : (int) Math.min(bytes.remaining(), nextHeaderOffset - offset);
-                bytes.position(bytes.position() + skippedBytes);
-                offset += skippedBytes;
-            } else {
-                header.put(bytes.get());
-                offset++;
-                parseHeaderIfComplete();
-            }
-            if (isUnstructured || (offset == nextHeaderOffset && isNextHeaderAtBoundary)) {
-                boundary = offset;
-            }
-        }
+    /** A {@code mdat} box that precedes its {@code moof} box is not a boundary. */
+    private boolean hasFragment;
+
+    /** The last box has the size 0, which extends it to the end of the stream. */
+    private boolean isLastBox;
+
+    FragmentedMp4Parser(ScanResults results) {
+        super(results);
     }
 
     @Override
-    public long getBoundary() {
-        return boundary;
+    public void resumeAtBoundary(long boundary) {
+        super.resumeAtBoundary(boundary);
+        isMediaDataExpected = false;
+        dataEndOffset = 0;
+    }
+
+    @Override
+    public ContainerFormat getFormat() {
+        return isSearching() ? ContainerFormat.UNSTRUCTURED : ContainerFormat.FRAGMENTED_MP4;
     }
 
     @Override
     public boolean isTruncated() {
-        return isFragmented
-                && !isUnstructured
-                && (offset < nextHeaderOffset || header.position() > 0 || isMediaDataExpected);
+        return isFragmented && !isSearching() && (isInsideElement() || isMediaDataExpected);
     }
 
-    private void parseHeaderIfComplete() {
-        boolean isLarge = header.getInt(0) == LARGE_SIZE_MARKER;
-        int headerBytes = isLarge ? LARGE_HEADER_BYTES : HEADER_BYTES;
-        if (header.position() < headerBytes) {
+    @Override
+    void parseHeader(ByteBuffer headerBytes) {
+        var box = new Mp4Box(headerBytes);
+        if (headerBytes.limit() < Mp4Box.HEADER_BYTES || headerBytes.limit() < box.getHeaderBytes()) {
             return;
         }
-        long boxBytes = isLarge ? header.getLong(HEADER_BYTES) : Integer.toUnsignedLong(header.getInt(0));
-        long boxOffset = offset - headerBytes;
-        String type = ISO_8859_1
-                .decode(header.slice(TYPE_OFFSET, HEADER_BYTES - TYPE_OFFSET))
-                .toString();
-        header.clear();
-        isFragmented |= type.equals("mvex") || type.equals("moof");
-        isMediaDataExpected = type.equals("moof");
-        isUnstructured = boxBytes < headerBytes
-                || boxBytes > MAX_FRAGMENT_BYTES - (boxOffset - boundary)
-                || (type.equals("mdat") && !isFragmented);
-        // The children of moov are parsed like top-level boxes, because its mvex announces the fragments.
-        nextHeaderOffset = type.equals("moov") ? offset : boxOffset + boxBytes;
-        isNextHeaderAtBoundary = type.equals("mdat") || type.equals("mfra");
+        boxType = box.getType();
+        boxOffset = getOffset() - box.getHeaderBytes();
+        isFragmented |= boxType.equals("moof");
+        boolean isMediaData = boxType.equals("mdat");
+        isLastBox = isMediaData && box.getSize() == 0 && isMediaDataExpected && dataEndOffset > getOffset();
+        long boxBytes = isLastBox ? dataEndOffset - boxOffset : box.getSize();
+        long confirmedOffset = Math.max(results.getBoundary(), isMediaData ? dataEndOffset : 0);
+        if (boxBytes < box.getHeaderBytes()
+                || boxBytes > MAX_UNCONFIRMED_BYTES + confirmedOffset - boxOffset
+                || boxType.chars().anyMatch(character -> character < ' ')
+                || (isMediaData && !isFragmented)) {
+            skipDamage();
+            return;
+        }
+        long bodyBytes = boxBytes - box.getHeaderBytes();
+        readBody(bodyBytes, PARSED_TYPES.contains(boxType) && bodyBytes <= results.getMaxHeaderBytes() ? bodyBytes : 0);
+    }
+
+    @Override
+    void endElement(ByteString element) {
+        switch (boxType) {
+            case "ftyp" -> startFile(element);
+            case "moov" -> parseMovie(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
+            case "moof" -> parseFragment(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
+            case "mdat" -> {
+                if (isMediaDataExpected || !hasFragment) {
+                    endFragmentIfComplete();
+                }
+                if (isLastBox) {
+                    skipDamage();
+                }
+            }
+            case "mfra" -> endFragmentIfComplete();
+            default -> {}
+        }
+    }
+
+    @Override
+    int matchSignature(long lastBytes) {
+        int type = (int) lastBytes;
+        return (type == MOOF || type == MOOV || type == FTYP) && lastBytes >>> 52 == 0 ? Mp4Box.HEADER_BYTES : 0;
+    }
+
+    private void skipDamage() {
+        startSearch();
+        fileStartOffset = isFragmented ? -1 : fileStartOffset;
+        isMediaDataExpected = false;
+        dataEndOffset = 0;
+    }
+
+    private void startFile(ByteString fileTypeBox) {
+        if (hasMovie || hasFragment) {
+            results.addStreamStart(boxOffset);
+        }
+        fileStartOffset = hasMovie || hasFragment ? boxOffset : 0;
+        fileType = results.hasListener() ? fileTypeBox : ByteString.EMPTY;
+        hasFragment = false;
+        isMediaDataExpected = false;
+        dataEndOffset = 0;
+    }
+
+    private void parseMovie(Mp4Box box) {
+        hasMovie = true;
+        isFragmented = !box.findBoxes("mvex").isEmpty();
+        try {
+            movie = isFragmented ? Mp4Movie.parseMovie(box, results.hasListener()) : Mp4Movie.UNKNOWN;
+        } catch (IndexOutOfBoundsException error) {
+            movie = Mp4Movie.UNKNOWN;
+        }
+    }
+
+    private void parseFragment(Mp4Box box) {
+        boolean isFirstOfFragment = !isMediaDataExpected;
+        hasFragment = true;
+        isMediaDataExpected = true;
+        incompleteFragmentCount = isFirstOfFragment ? 0 : incompleteFragmentCount + 1;
+        if (incompleteFragmentCount >= MAX_INTERLEAVED_FRAGMENT_COUNT) {
+            dataEndOffset = 0;
+        }
+        Mp4Fragment fragment;
+        try {
+            fragment = new Mp4Fragment(box, fileStartOffset < 0 ? -1 : boxOffset - fileStartOffset, movie);
+        } catch (BufferUnderflowException error) {
+            // The next mdat box ends a fragment whose samples are unknown.
+            return;
+        }
+        if (fragment.isRewritten()) {
+            results.replaceBytes(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody()));
+        }
+        // The first fragment follows the stream's own header, and not a boundary.
+        if (isFirstOfFragment
+                && fragment.startsWithKeyFrame()
+                && !movie.emptyMovie().isEmpty()
+                && results.getBoundary() > Math.max(0, fileStartOffset)) {
+            results.addKeyFrame(results.getBoundary(), fileType.concat(movie.emptyMovie()));
+        }
+        if (fragment.hasSamples()) {
+            dataEndOffset = Math.max(dataEndOffset, boxOffset + fragment.getDataEnd());
+            if (fragment.getDataEnd() <= 0) {
+                endFragmentIfComplete();
+            }
+        }
+    }
+
+    private void endFragmentIfComplete() {
+        if (getOffset() >= dataEndOffset) {
+            isMediaDataExpected = false;
+            results.addBoundary(getOffset());
+        }
     }
 }

@@ -23,7 +23,7 @@ public final class RecordingWriter {
 
     private final LeaseFsOutputStream output;
     private final Consumer<CompletableFuture<Long>> flushListener;
-    private final BoundaryScanner scanner = new BoundaryScanner();
+    private final BoundaryScanner scanner;
 
     /** Its remaining bytes are those from {@code writtenOffset} on. Only the writing thread uses it. */
     private ByteBuffer tail = ByteBuffer.allocate(0);
@@ -37,6 +37,7 @@ public final class RecordingWriter {
     /** {@code flushListener} gets the future of each flush's file length, in order and under this object's lock. */
     public RecordingWriter(LeaseFsOutputStream output, Consumer<CompletableFuture<Long>> flushListener) {
         this.output = output;
+        this.scanner = output.getPosition() > 0 ? BoundaryScanner.createForContinuation() : new BoundaryScanner();
         this.flushListener = flushListener;
     }
 
@@ -46,7 +47,8 @@ public final class RecordingWriter {
         waitForResult(startWrites(source));
         int tailBytes = tail.remaining() + source.remaining();
         if (tailBytes > tail.capacity()) {
-            tail = ByteBuffer.allocate(Math.min(MAX_TAIL_BYTES, 2 * tailBytes)).put(tail);
+            tail = ByteBuffer.allocate(tailBytes + Math.min(tailBytes, MAX_TAIL_BYTES))
+                    .put(tail);
         } else if (tail.position() > 0) {
             tail.compact();
         } else {
@@ -96,7 +98,7 @@ public final class RecordingWriter {
         flushOffset = Long.MAX_VALUE;
     }
 
-    /** Leaves at most {@link #MAX_TAIL_BYTES} in {@code tail} and {@code source} together. */
+    /** Leaves at most {@link #MAX_TAIL_BYTES}, or the scanner's lookahead, in {@code tail} and {@code source}. */
     private synchronized CompletableFuture<?> startWrites(ByteBuffer source) {
         long endOffset = writtenOffset + tail.remaining() + source.remaining();
         if (scanner.getBoundary() > boundary) {
@@ -105,7 +107,7 @@ public final class RecordingWriter {
         }
         if (endOffset - boundary > MAX_TAIL_BYTES) {
             startFlush();
-            writeUpTo(endOffset - BoundaryScanner.MAX_LOOKAHEAD_BYTES, source);
+            writeUpTo(scanner.getSettledOffset(), source);
         }
         return lastWrite;
     }

@@ -1,83 +1,107 @@
 package io.leasefs.client.recording;
 
-import static io.leasefs.client.recording.TransportStreamParser.PACKET_BYTES;
-
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
-/** The fields of the MPEG-TS packet (ISO/IEC 13818-1) at {@code startIndex} of {@code bytes}. */
+/** The fields of the MPEG-TS packet (ISO/IEC 13818-1) whose sync byte is at {@code startIndex} of {@code bytes}. */
 record TransportPacket(ByteBuffer bytes, int startIndex) {
-    /** The start code, stream id and length field of a PES packet. The length counts the bytes after these. */
-    static final int PES_PREFIX_BYTES = 6;
+    static final int PACKET_BYTES = 188;
+    static final int HEADER_BYTES = 4;
+    static final byte SYNC_BYTE = 0x47;
+    static final int PID_MASK = 0x1FFF;
+    static final int PAT_PID = 0;
+    static final int NULL_PID = 0x1FFF;
+    static final int COUNTER_MASK = 0x0F;
 
-    private static final int HEADER_BYTES = 4;
-    private static final int PID_MASK = 0x1FFF;
+    private static final int MAX_PAYLOAD_BYTES = PACKET_BYTES - HEADER_BYTES;
+    private static final int ERROR_FLAG = 0x80;
     private static final int UNIT_START_FLAG = 0x40;
+    private static final int SCRAMBLING_MASK = 0xC0;
     private static final int ADAPTATION_FIELD_FLAG = 0x20;
     private static final int PAYLOAD_FLAG = 0x10;
-    private static final int PCR_FLAG = 0x10;
-    private static final int MAX_UTF8_BYTE = 0xF4;
-    private static final int PCR_BYTES = 6;
-    private static final int OTHER_OPTIONAL_FIELD_FLAGS = 0x0F;
+    private static final int RANDOM_ACCESS_FLAG = 0x40;
+
+    /** Writes a packet with as much of {@code payload} as fits, and stuffing before a shorter one. */
+    static void writePacket(ByteBuffer target, int pid, int counter, ByteBuffer payload) {
+        int payloadBytes = Math.min(payload.remaining(), MAX_PAYLOAD_BYTES);
+        int fieldBytes = MAX_PAYLOAD_BYTES - payloadBytes;
+        target.put(SYNC_BYTE)
+                .putShort((short) (pid | (payload.position() == 0 ? UNIT_START_FLAG << Byte.SIZE : 0)))
+                .put((byte) (PAYLOAD_FLAG | (fieldBytes > 0 ? ADAPTATION_FIELD_FLAG : 0) | (counter & COUNTER_MASK)));
+        for (int index = 0; index < fieldBytes; index++) {
+            target.put((byte) (index == 0 ? fieldBytes - 1 : index == 1 ? 0 : 0xFF));
+        }
+        target.put(payload.slice(payload.position(), payloadBytes));
+        payload.position(payload.position() + payloadBytes);
+    }
 
     int getPid() {
-        return getUnsignedShort(1) & PID_MASK;
+        return bytes.getShort(startIndex + 1) & PID_MASK;
+    }
+
+    int getContinuityCounter() {
+        return getUnsignedByte(3) & COUNTER_MASK;
+    }
+
+    boolean hasError() {
+        return (getUnsignedByte(1) & ERROR_FLAG) != 0;
     }
 
     boolean isUnitStart() {
         return (getUnsignedByte(1) & UNIT_START_FLAG) != 0;
     }
 
-    boolean isWellFormed() {
-        return getPayloadBytes() > 0 || getPayloadIndex() == PACKET_BYTES;
+    boolean isScrambled() {
+        return (getUnsignedByte(3) & SCRAMBLING_MASK) != 0;
     }
 
-    /** Returns whether no byte rules out UTF-8 text, which may have a "G", the sync byte, at regular distances. */
-    boolean resemblesText() {
-        return IntStream.range(0, PACKET_BYTES)
+    boolean isRandomAccessPoint() {
+        return getPayloadIndex() > HEADER_BYTES + 1 && (getUnsignedByte(HEADER_BYTES + 1) & RANDOM_ACCESS_FLAG) != 0;
+    }
+
+    /** Reads only the first five bytes. */
+    boolean isWellFormed() {
+        return bytes.get(startIndex) == SYNC_BYTE && (getPayloadBytes() > 0 || getPayloadIndex() == PACKET_BYTES);
+    }
+
+    /** Returns whether the fourth byte says "unscrambled, payload only". In text it would be a control character. */
+    boolean hasOnlyClearPayload() {
+        return (getUnsignedByte(3) & ~COUNTER_MASK) == PAYLOAD_FLAG;
+    }
+
+    /** Returns whether the first six bytes rule out text, which may have a "G", the sync byte, anywhere. */
+    boolean hasBinaryHeader() {
+        return IntStream.rangeClosed(1, HEADER_BYTES + 1)
                 .map(this::getUnsignedByte)
-                .allMatch(value -> value >= '\t' && value <= MAX_UTF8_BYTE);
+                .anyMatch(value -> value < '\t' || (value > '\r' && value < ' '));
     }
 
     int getPayloadBytes() {
         return (getUnsignedByte(3) & PAYLOAD_FLAG) == 0 ? 0 : Math.max(0, PACKET_BYTES - getPayloadIndex());
     }
 
+    ByteBuffer getPayload() {
+        return bytes.slice(startIndex + PACKET_BYTES - getPayloadBytes(), getPayloadBytes());
+    }
+
     boolean startsPesPacket() {
         return isUnitStart()
-                && getPayloadBytes() >= PES_PREFIX_BYTES
-                && bytes.getInt(startIndex + getPayloadIndex()) >>> Byte.SIZE == 1;
+                && getPayloadBytes() >= Integer.BYTES
+                && getPayload().getInt() >>> Byte.SIZE == 1;
     }
 
-    /** Returns the length field of the PES packet that starts here, which is 0 if the length is not declared. */
-    int getPesLength() {
-        return getUnsignedShort(getPayloadIndex() + PES_PREFIX_BYTES - Short.BYTES);
-    }
-
-    /** Returns whether the adaptation field is known to be longer than its content. */
-    boolean hasStuffing() {
-        if (!hasAdaptationField()) {
-            return false;
-        }
-        int fieldBytes = getUnsignedByte(HEADER_BYTES);
-        int flags = fieldBytes == 0 ? 0 : getUnsignedByte(HEADER_BYTES + 1);
-        int contentBytes = 1 + ((flags & PCR_FLAG) == 0 ? 0 : PCR_BYTES);
-        return flags == 0 || ((flags & OTHER_OPTIONAL_FIELD_FLAGS) == 0 && fieldBytes > contentBytes);
-    }
-
-    private boolean hasAdaptationField() {
-        return (getUnsignedByte(3) & ADAPTATION_FIELD_FLAG) != 0;
+    /** Returns the header and the last bytes, which a duplicate packet shares with its original. */
+    long getFingerprint() {
+        return (long) bytes.getInt(startIndex) << Integer.SIZE
+                | Integer.toUnsignedLong(bytes.getInt(startIndex + PACKET_BYTES - Integer.BYTES));
     }
 
     private int getPayloadIndex() {
-        return HEADER_BYTES + (hasAdaptationField() ? 1 + getUnsignedByte(HEADER_BYTES) : 0);
+        boolean hasAdaptationField = (getUnsignedByte(3) & ADAPTATION_FIELD_FLAG) != 0;
+        return HEADER_BYTES + (hasAdaptationField ? 1 + getUnsignedByte(HEADER_BYTES) : 0);
     }
 
     private int getUnsignedByte(int index) {
         return Byte.toUnsignedInt(bytes.get(startIndex + index));
-    }
-
-    private int getUnsignedShort(int index) {
-        return Short.toUnsignedInt(bytes.getShort(startIndex + index));
     }
 }

@@ -1,102 +1,161 @@
 package io.leasefs.client.recording;
 
+import static io.leasefs.client.recording.PacketLayout.MAX_PREFIX_BYTES;
+import static io.leasefs.client.recording.TransportPacket.HEADER_BYTES;
+import static io.leasefs.client.recording.TransportPacket.SYNC_BYTE;
+
+import io.leasefs.client.recording.PacketLayout.Match;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Splits MPEG-TS into packets, and finds the offsets between them at which no elementary stream has a partial PES
- * packet. While it is not synchronized to the packets, the data is unstructured.
+ * Splits MPEG-TS into packets for a {@link Multiplex}. Whenever it is not synchronized, it searches for packets in every
+ * {@link PacketLayout}, and then parses them from the first. So it also scans all data that has no other format.
  */
 final class TransportStreamParser implements ContainerParser {
-    static final int PACKET_BYTES = 188;
+    private static final PacketLayout[] LAYOUTS = PacketLayout.values();
+    private static final int WINDOW_BYTES = 8 << 10;
 
-    private static final byte SYNC_BYTE = 0x47;
+    /** Fewer packets can occur in other data by chance. */
+    private static final int CONFIRMATION_PACKET_COUNT = 12;
 
-    /** This many consecutive packets establish synchronization. */
-    private static final int SYNC_PACKET_COUNT = 5;
+    /** Shorter damage is part of a frame, and has no boundaries of its own. */
+    private static final int MAX_DAMAGE_BYTES = 64 << 10;
 
-    /** After this many bytes without synchronization, the rest of the stream is not searched. */
-    private static final int MAX_SYNC_SEARCH_BYTES = 64 << 10;
+    private final ScanResults results;
+    private final Multiplex multiplex;
 
-    /** A shorter stream may hold only tables, and players do not detect its format. */
-    private static final int MIN_STREAM_BYTES = 12 * PACKET_BYTES;
+    /** Holds the bytes from {@code offset} on that are not yet a whole packet, or that can start the next packets. */
+    private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES);
 
-    /** Bounds the bytes that an endless PES packet can keep from being flushed. */
-    private static final int MAX_BOUNDARY_DISTANCE_BYTES = 32 << 20;
-
-    private final ElementaryStreams streams = new ElementaryStreams();
-    private final ByteBuffer splitPacket = ByteBuffer.allocate(PACKET_BYTES);
+    private @Nullable PacketLayout layout;
     private long offset;
-    private long boundary;
-    private long lastSynchronizedOffset;
+    private long lastPacketEndOffset;
     private int consecutivePacketCount;
+    private boolean isConfirmed;
 
-    TransportStreamParser(boolean isSynchronized) {
-        consecutivePacketCount = isSynchronized ? SYNC_PACKET_COUNT : 0;
+    /** The stream begins with a packet header, and the bytes so far do not contradict it. */
+    private boolean hasSignature;
+
+    TransportStreamParser(ScanResults results) {
+        this.results = results;
+        this.multiplex = new Multiplex(results);
     }
 
     @Override
     public void parseBytes(ByteBuffer bytes) {
         while (bytes.hasRemaining()) {
-            int index = bytes.position();
-            if (offset - lastSynchronizedOffset > MAX_SYNC_SEARCH_BYTES) {
-                consumeBytes(bytes, bytes.remaining());
-            } else if (splitPacket.position() == 0 && bytes.get(index) != SYNC_BYTE) {
-                consecutivePacketCount = 0;
-                consumeBytes(bytes, 1);
-            } else if (splitPacket.position() == 0 && bytes.remaining() >= PACKET_BYTES) {
-                consumeBytes(bytes, PACKET_BYTES);
-                parsePacket(new TransportPacket(bytes, index));
-            } else {
-                int byteCount = Math.min(bytes.remaining(), splitPacket.remaining());
-                splitPacket.put(bytes.slice(index, byteCount));
-                consumeBytes(bytes, byteCount);
-                if (!splitPacket.hasRemaining()) {
-                    parsePacket(new TransportPacket(splitPacket.clear(), 0));
-                }
+            if (window.position() == 0) {
+                parsePackets(bytes);
             }
+            int capacity = layout == null ? window.remaining() : layout.totalBytes - window.position();
+            int byteCount = Math.min(bytes.remaining(), capacity);
+            window.put(bytes.slice(bytes.position(), byteCount)).flip();
+            bytes.position(bytes.position() + byteCount);
+            parsePackets(window);
+            while (layout == null && findPackets()) {
+                parsePackets(window);
+            }
+            window.compact();
         }
     }
 
     @Override
-    public long getBoundary() {
-        return boundary;
+    public void resumeAtBoundary(long boundary) {
+        if (hasSignature) {
+            // The header of an entry point has too few packets to establish synchronization.
+            for (PacketLayout candidate : LAYOUTS) {
+                if (layout == null && window.position() % candidate.totalBytes == 0) {
+                    layout = candidate;
+                    parsePackets(window.flip());
+                }
+            }
+        }
+        isConfirmed |= layout != null;
+        hasSignature = false;
+        window.clear();
+        offset = boundary;
+        lastPacketEndOffset = boundary;
+        multiplex.endAllFrames();
+    }
+
+    @Override
+    public ContainerFormat getFormat() {
+        return layout != null || isConfirmed || hasSignature ? ContainerFormat.MPEG_TS : ContainerFormat.UNSTRUCTURED;
+    }
+
+    @Override
+    public long getSettledOffset() {
+        return Math.min(offset, multiplex.getSettledOffset());
     }
 
     @Override
     public boolean isTruncated() {
-        return consecutivePacketCount >= SYNC_PACKET_COUNT && splitPacket.position() > 0;
+        return layout != null && window.position() > 0;
     }
 
-    private void consumeBytes(ByteBuffer bytes, int byteCount) {
-        bytes.position(bytes.position() + byteCount);
-        offset += byteCount;
-        if (consecutivePacketCount < SYNC_PACKET_COUNT) {
-            boundary = offset;
-        }
-    }
-
-    /** Handles the packet that ends at {@code offset}. */
-    private void parsePacket(TransportPacket packet) {
-        if (consecutivePacketCount < SYNC_PACKET_COUNT) {
-            consecutivePacketCount = packet.isWellFormed() && !packet.resemblesText() ? consecutivePacketCount + 1 : 0;
-            if (consecutivePacketCount < SYNC_PACKET_COUNT) {
+    /** Consumes whole packets, until one lacks its sync byte. */
+    private void parsePackets(ByteBuffer bytes) {
+        while (layout != null && bytes.remaining() >= layout.totalBytes) {
+            var packet = new TransportPacket(bytes, bytes.position() + layout.prefixBytes);
+            if (bytes.get(packet.startIndex()) != SYNC_BYTE) {
+                layout = null;
+                consecutivePacketCount = 0;
                 return;
             }
-        }
-        lastSynchronizedOffset = offset;
-        if (packet.isUnitStart() && streams.endPesPacket(packet.getPid())) {
-            addBoundary(offset - PACKET_BYTES);
-        }
-        streams.addPacket(packet);
-        if (streams.areAllComplete() || offset - boundary >= MAX_BOUNDARY_DISTANCE_BYTES) {
-            addBoundary(offset);
+            multiplex.addPacket(packet, layout, offset);
+            bytes.position(bytes.position() + layout.totalBytes);
+            offset += layout.totalBytes;
+            lastPacketEndOffset = offset;
+            isConfirmed = isConfirmed || ++consecutivePacketCount >= CONFIRMATION_PACKET_COUNT;
         }
     }
 
-    private void addBoundary(long boundaryOffset) {
-        if (boundaryOffset >= MIN_STREAM_BYTES) {
-            boundary = Math.max(boundary, boundaryOffset);
+    /** Consumes the bytes of {@code window} that cannot start packets, and returns whether it has synchronized. */
+    private boolean findPackets() {
+        hasSignature = false;
+        byte[] array = window.array();
+        int limit = window.limit();
+        for (int index = window.position(); index < limit; index++) {
+            if (array[index] != SYNC_BYTE) {
+                continue;
+            }
+            for (PacketLayout candidate : LAYOUTS) {
+                Match match = candidate.matchPackets(window, index);
+                if (match == Match.NO) {
+                    continue;
+                }
+                skipGarbage(index - MAX_PREFIX_BYTES);
+                if (match == Match.YES) {
+                    skipGarbage(index - candidate.prefixBytes);
+                    layout = candidate;
+                    return true;
+                }
+                hasSignature = offset == 0 && (isSignature(0) || isSignature(MAX_PREFIX_BYTES));
+                return false;
+            }
         }
-        streams.recordBoundary();
+        skipGarbage(limit - MAX_PREFIX_BYTES);
+        return false;
+    }
+
+    private boolean isSignature(int index) {
+        var packet = new TransportPacket(window, index);
+        return index + HEADER_BYTES + 1 < window.limit()
+                && packet.isWellFormed()
+                && !packet.hasError()
+                && !packet.isScrambled()
+                && packet.hasBinaryHeader();
+    }
+
+    private void skipGarbage(int endIndex) {
+        if (endIndex > window.position()) {
+            offset += endIndex - window.position();
+            window.position(endIndex);
+            if (!isConfirmed || offset - lastPacketEndOffset > MAX_DAMAGE_BYTES) {
+                multiplex.endAllFrames();
+                results.addBoundary(offset);
+            }
+        }
     }
 }

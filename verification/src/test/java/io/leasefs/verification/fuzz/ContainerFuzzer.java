@@ -2,8 +2,12 @@ package io.leasefs.verification.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.client.recording.BoundaryScanner;
-import io.leasefs.verification.recording.SyntheticContainers;
+import io.leasefs.client.recording.ContainerFormat;
+import io.leasefs.client.recording.EntryPoint;
+import io.leasefs.client.recording.SplitListener;
+import io.leasefs.client.recording.SyntheticContainers;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -59,7 +63,8 @@ final class ContainerFuzzer {
             int partOffset = input.readElement(partOffsets);
             input.mutateBytes(bytes, partOffset, Math.min(bytes.length, partOffset + MUTATED_PREFIX_BYTES));
         }
-        var scanner = new BoundaryScanner();
+        var scanner = new BoundaryScanner(new CheckingListener(bytes.length));
+        long unstructuredEndOffset = 0;
         for (int offset = 0; offset < bytes.length; ) {
             int byteCount = Math.min(bytes.length - offset, 256 - input.readIndex(256));
             long previousBoundary = scanner.getBoundary();
@@ -71,13 +76,28 @@ final class ContainerFuzzer {
                                 Math.max(previousBoundary, offset - BoundaryScanner.MAX_LOOKAHEAD_BYTES),
                                 (long) offset + byteCount);
             }
+            if (scanner.getFormat() == ContainerFormat.UNSTRUCTURED) {
+                unstructuredEndOffset = boundary;
+            }
             if (mutationCount == 0) {
                 assertThat(validBoundaries).contains(boundary);
             }
             offset += byteCount;
         }
-        var unsplitScanner = new BoundaryScanner();
+        var unsplitScanner = new BoundaryScanner(new CheckingListener(bytes.length));
         unsplitScanner.scanBytes(ByteBuffer.wrap(bytes));
-        assertThat(scanner.getBoundary()).isEqualTo(unsplitScanner.getBoundary());
+        assertThat(scanner.getBoundary()).isEqualTo(Math.max(unstructuredEndOffset, unsplitScanner.getBoundary()));
+    }
+
+    private record CheckingListener(long streamBytes) implements SplitListener {
+        @Override
+        public void addEntryPoint(EntryPoint entryPoint) {
+            assertThat(entryPoint.offset()).isBetween(0L, streamBytes);
+        }
+
+        @Override
+        public void replaceBytes(long offset, ByteString replacement) {
+            assertThat(offset + replacement.size()).isLessThanOrEqualTo(streamBytes);
+        }
     }
 }

@@ -1,8 +1,8 @@
 package io.leasefs.verification.gateway;
 
+import static io.leasefs.client.recording.SyntheticContainers.createFragment;
+import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
-import static io.leasefs.verification.recording.SyntheticContainers.createFragment;
-import static io.leasefs.verification.recording.SyntheticContainers.createMp4Header;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

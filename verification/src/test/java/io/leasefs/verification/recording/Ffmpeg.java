@@ -2,7 +2,7 @@ package io.leasefs.verification.recording;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
+import io.leasefs.client.recording.Clips;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import java.io.IOException;
@@ -11,18 +11,18 @@ import java.util.List;
 /** Runs the installed ffmpeg. Arguments are separated by single spaces. */
 public final class Ffmpeg {
     /** Endless video and audio. */
-    public static final String SOURCE = "-f lavfi -i testsrc2=size=320x240:rate=25[out0];sine[out1]";
+    public static final String SOURCE = Clips.SOURCE;
 
     /** Has B-frames, and a key frame every second. */
-    public static final String H264_AND_AAC = " -c:v libx264 -preset veryfast -threads 1 -bf 3 -g 25 -c:a aac";
+    public static final String H264_AND_AAC = Clips.H264_AND_AAC;
 
-    public static final String MPEG_TS = " -f mpegts";
-    public static final String FRAGMENTED_MP4 = " -f mp4 -movflags frag_keyframe+empty_moov+default_base_moof";
+    public static final String MPEG_TS = Clips.MPEG_TS;
+    public static final String FRAGMENTED_MP4 = Clips.FRAGMENTED_MP4;
 
     private Ffmpeg() {}
 
     public static ProcessBuilder createProcessBuilder(String arguments) {
-        return new ProcessBuilder(Splitter.on(' ').splitToList("ffmpeg -nostdin -v error " + arguments));
+        return Clips.createProcessBuilder(arguments);
     }
 
     public static CommandResult runCommand(String arguments) throws InterruptedException {
@@ -46,14 +46,11 @@ public final class Ffmpeg {
     }
 
     public static String createDecodeArguments(String inputOptions) {
-        return "-xerror -err_detect explode -threads 1 " + inputOptions + " -vsync passthrough -f framecrc -";
+        return Clips.createDecodeArguments(inputOptions);
     }
 
     public static List<String> parseFrames(CommandResult result) {
         assertThat(result.assertSuccess().stderr()).isEmpty();
-        return result.getLines().stream()
-                .filter(line -> line.startsWith("0,"))
-                .map(line -> line.substring(line.indexOf("0x")))
-                .toList();
+        return Clips.parseFrames(result.getText());
     }
 }

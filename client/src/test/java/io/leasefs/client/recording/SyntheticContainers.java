@@ -1,4 +1,4 @@
-package io.leasefs.verification.recording;
+package io.leasefs.client.recording;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Builds MPEG-TS packets and MP4 boxes with valid framing around meaningless payloads. */
@@ -20,10 +21,31 @@ public final class SyntheticContainers {
         return createPacket(0, true, new byte[MAX_PAYLOAD_BYTES]);
     }
 
+    /** Returns a PAT, and a PMT that lists H.264 streams with consecutive PIDs. */
+    static List<byte[]> createProgramTables(int firstPid, int streamCount) {
+        return createProgramTables(firstPid, streamCount, 0x1B);
+    }
+
+    static List<byte[]> createProgramTables(int firstPid, int streamCount, int streamType) {
+        ByteBuffer map = ByteBuffer.allocate(17 + 5 * streamCount);
+        map.putShort((short) 2).putShort((short) (0xB000 | (map.limit() - 4))).position(13);
+        for (int index = 0; index < streamCount; index++) {
+            map.put((byte) streamType).putShort((short) (firstPid + index)).putShort((short) 0);
+        }
+        var packets =
+                new ArrayList<>(splitIntoPackets(0, HexFormat.of().parseHex("0000b00d0001c100000001f00000000000")));
+        packets.addAll(splitIntoPackets(0x1000, map.array()));
+        return packets;
+    }
+
     /** Returns the transport packets of one PES packet. Only the last has stuffing. */
     public static List<byte[]> createPesPackets(int pid, int bodyBytes, boolean isLengthDeclared) {
         byte[] pes = new byte[6 + bodyBytes];
         ByteBuffer.wrap(pes).putInt(0x1E0).putShort((short) (isLengthDeclared ? bodyBytes : 0));
+        return splitIntoPackets(pid, pes);
+    }
+
+    private static List<byte[]> splitIntoPackets(int pid, byte[] pes) {
         var packets = new ArrayList<byte[]>();
         for (int offset = 0; offset < pes.length; offset += MAX_PAYLOAD_BYTES) {
             packets.add(createPacket(
@@ -55,6 +77,19 @@ public final class SyntheticContainers {
 
     public static byte[] createFragment(byte[] samples) {
         return Bytes.concat(createBox("moof", new byte[24]), createBox("mdat", samples));
+    }
+
+    /** Returns a {@code moof} box with one sample, {@code dataOffset} bytes after the start of the box. */
+    static byte[] createMovieFragment(int dataOffset, int sampleBytes) {
+        byte[] trackHeader = ByteBuffer.allocate(8).putInt(0x20000).putInt(1).array();
+        byte[] run = ByteBuffer.allocate(16)
+                .putInt(0x201)
+                .putInt(1)
+                .putInt(dataOffset)
+                .putInt(sampleBytes)
+                .array();
+        return createBox(
+                "moof", createBox("traf", Bytes.concat(createBox("tfhd", trackHeader), createBox("trun", run))));
     }
 
     public static byte[] createBox(String type, byte[] body) {

@@ -1,0 +1,88 @@
+package io.leasefs.client.recording;
+
+/** The codec of an elementary stream in MPEG-TS, as far as its frame starts and key frames depend on it. */
+enum Codec {
+    H264(true),
+    HEVC(true),
+    MPEG2_VIDEO(true),
+    MPEG4_VIDEO(true),
+    OTHER_VIDEO(true),
+    MPEG_AUDIO(false),
+    LATM_AUDIO(false),
+    AC3(false),
+    /** Every PES packet counts as a frame. */
+    UNKNOWN(false);
+
+    /** The number of payload bytes that {@link #rankFrameStart} needs. */
+    static final int RANKED_BYTES = Long.BYTES;
+
+    final boolean isVideo;
+
+    Codec(boolean isVideo) {
+        this.isVideo = isVideo;
+    }
+
+    /** Maps the {@code stream_type} of ISO/IEC 13818-1 and ATSC A/52. */
+    static Codec fromStreamType(int streamType) {
+        return switch (streamType) {
+            case 0x01, 0x02 -> MPEG2_VIDEO;
+            case 0x03, 0x04, 0x0F -> MPEG_AUDIO;
+            case 0x10 -> MPEG4_VIDEO;
+            case 0x11 -> LATM_AUDIO;
+            case 0x1B -> H264;
+            case 0x24 -> HEVC;
+            case 0x21, 0x32, 0x33, 0x35, 0x42, 0xD1, 0xD2, 0xD4, 0xEA -> OTHER_VIDEO;
+            case 0x81, 0x87 -> AC3;
+            default -> UNKNOWN;
+        };
+    }
+
+    /**
+     * Returns 2 if a PES payload begins with an access unit delimiter, 1 if it begins with something else that can
+     * start a frame, and otherwise 0.
+     */
+    int rankFrameStart(long firstBytes, boolean hasTimestamp) {
+        // A start code may follow a zero byte.
+        long aligned = firstBytes >>> 32 == 1 ? firstBytes << Byte.SIZE : firstBytes;
+        boolean hasStartCode = aligned >>> 40 == 1;
+        int code = (int) (aligned >>> 32) & 0xFF;
+        int syncWord = (int) (firstBytes >>> 48);
+        int type = getUnitType(code);
+        if (hasStartCode && ((this == H264 && type == 9) || (this == HEVC && type == 35))) {
+            return 2;
+        }
+        // The first bit of a slice header is set in the first slice of a picture.
+        boolean canStartFrame = switch (this) {
+            case H264 -> hasStartCode && (type <= 5 ? (aligned >>> 31 & 1) == 1 : type <= 8);
+            case HEVC -> hasStartCode && (type < 32 ? (aligned >>> 23 & 1) == 1 : type <= 34 || type == 39);
+            case MPEG2_VIDEO -> hasStartCode && (code == 0 || code == 0xB3 || code == 0xB8);
+            case MPEG4_VIDEO -> hasStartCode;
+            case MPEG_AUDIO -> syncWord >>> 5 == 0x7FF;
+            case LATM_AUDIO -> syncWord >>> 5 == 0x2B7;
+            case AC3 -> syncWord == 0x0B77;
+            case OTHER_VIDEO, UNKNOWN -> hasTimestamp;
+        };
+        return canStartFrame ? 1 : 0;
+    }
+
+    /** Returns whether the byte after a start code marks a key frame: an intra picture's slice, or a sequence header. */
+    boolean marksKeyFrame(int code) {
+        int type = getUnitType(code);
+        return switch (this) {
+            case H264 -> type == 5;
+            case HEVC -> type >= 16 && type <= 21;
+            case MPEG2_VIDEO, MPEG4_VIDEO -> code == 0xB3;
+            default -> false;
+        };
+    }
+
+    /** Returns whether the byte after a start code marks a parameter set, without which no picture decodes. */
+    boolean marksParameterSet(int code) {
+        int type = getUnitType(code);
+        return this == H264 ? type == 7 || type == 8 : this == HEVC && type >= 32 && type <= 34;
+    }
+
+    int getUnitType(int code) {
+        return this == HEVC ? code >> 1 & 0x3F : code & 0x1F;
+    }
+}

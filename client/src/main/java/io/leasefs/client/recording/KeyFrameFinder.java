@@ -1,0 +1,128 @@
+package io.leasefs.client.recording;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the key frames of a transport stream's primary stream. The header of a file that starts at one consists of the
+ * program tables, and of the latest parameter sets if the key frame does not repeat them.
+ */
+final class KeyFrameFinder {
+    /** Covers the parameter sets and messages before a frame's first slice. */
+    private static final int FRAME_PREFIX_BYTES = 8 << 10;
+
+    /** A video PES packet of undeclared length without a timestamp. */
+    private static final ByteString PES_HEADER = ByteString.fromHex("000001e00000800000");
+
+    private record Frame(
+            long offset,
+            Codec codec,
+            boolean isKeyFrame,
+            ByteString tablePackets,
+            int pid,
+            int continuityCounter,
+            PacketLayout layout) {}
+
+    private final ScanResults results;
+    private final ProgramTables tables;
+    private final ByteBuffer framePrefix;
+    private final Map<Integer, ByteString> parameterSetsByType = new TreeMap<>();
+    private @Nullable Frame frame;
+    private boolean hasMarkedKeyFrames;
+
+    KeyFrameFinder(ScanResults results, ProgramTables tables) {
+        this.results = results;
+        this.tables = tables;
+        this.framePrefix = ByteBuffer.allocate(results.hasListener() ? FRAME_PREFIX_BYTES : 0);
+    }
+
+    void startFrame(ElementaryStream stream, TransportPacket packet, PacketLayout layout) {
+        if (!results.hasListener()) {
+            return;
+        }
+        Codec codec = stream.getCodec();
+        hasMarkedKeyFrames |= stream.isVideo() && stream.isRandomAccessPoint();
+        boolean isMarkingUnknown = !hasMarkedKeyFrames && (codec == Codec.OTHER_VIDEO || codec == Codec.UNKNOWN);
+        boolean isKeyFrame = stream.isVideo() ? stream.isRandomAccessPoint() || isMarkingUnknown : !tables.hasVideo();
+        frame = new Frame(
+                stream.getUnitOffset(),
+                codec,
+                isKeyFrame,
+                tables.getPackets(),
+                packet.getPid(),
+                packet.getContinuityCounter(),
+                layout);
+        framePrefix.clear();
+    }
+
+    void addPayload(TransportPacket packet) {
+        if (frame != null && framePrefix.remaining() >= packet.getPayloadBytes()) {
+            framePrefix.put(packet.getPayload());
+        } else {
+            framePrefix.limit(framePrefix.position());
+        }
+    }
+
+    void endFrame() {
+        if (frame == null) {
+            return;
+        }
+        boolean isKeyFrame = frame.isKeyFrame;
+        var missingParameterSets = new TreeMap<>(parameterSetsByType);
+        var newParameterSets = new TreeMap<Integer, ByteString>();
+        int index = findStartCode(0);
+        while (index < framePrefix.position()) {
+            int code = Byte.toUnsignedInt(framePrefix.get(index + 3));
+            int nextIndex = findStartCode(index + 3);
+            // The start code of a PES header is the only one with the high bit set in H.264 and HEVC.
+            if (code < 0xBD) {
+                isKeyFrame |= frame.codec.marksKeyFrame(code);
+                if (frame.codec.marksParameterSet(code)) {
+                    ByteString unit = ByteString.copyFrom(framePrefix.array(), index, nextIndex - index);
+                    newParameterSets.merge(frame.codec.getUnitType(code), unit, ByteString::concat);
+                }
+            }
+            index = nextIndex;
+        }
+        missingParameterSets.keySet().removeAll(newParameterSets.keySet());
+        parameterSetsByType.putAll(newParameterSets);
+        if (isKeyFrame) {
+            ByteString header = frame.tablePackets;
+            if (!missingParameterSets.isEmpty()) {
+                header = header.concat(createPackets(frame, ByteString.copyFrom(parameterSetsByType.values())));
+            }
+            results.addKeyFrame(frame.offset, header);
+        }
+        frame = null;
+    }
+
+    void discardFrame() {
+        frame = null;
+    }
+
+    /** Returns the index of the next start code that is followed by a byte, or the size of the prefix. */
+    private int findStartCode(int firstIndex) {
+        for (int index = firstIndex; index + Integer.BYTES <= framePrefix.position(); index++) {
+            if (framePrefix.getInt(index) >>> Byte.SIZE == 1) {
+                return index;
+            }
+        }
+        return framePrefix.position();
+    }
+
+    /** Returns a PES packet with {@code units}, in transport packets that the first one of {@code frame} continues. */
+    private static ByteString createPackets(Frame frame, ByteString units) {
+        ByteBuffer pes = ByteBuffer.wrap(PES_HEADER.concat(units).toByteArray());
+        int payloadBytes = TransportPacket.PACKET_BYTES - TransportPacket.HEADER_BYTES;
+        int packetCount = (pes.limit() + payloadBytes - 1) / payloadBytes;
+        ByteBuffer packets = ByteBuffer.allocate(packetCount * frame.layout.totalBytes);
+        for (int index = 0; index < packetCount; index++) {
+            packets.position(index * frame.layout.totalBytes + frame.layout.prefixBytes);
+            TransportPacket.writePacket(packets, frame.pid, frame.continuityCounter - packetCount + index, pes);
+        }
+        return ByteString.copyFrom(packets.array());
+    }
+}

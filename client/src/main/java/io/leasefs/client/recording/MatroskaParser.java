@@ -1,0 +1,269 @@
+package io.leasefs.client.recording;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Set;
+
+/**
+ * Finds the boundaries of Matroska and WebM (RFC 9559): the end of a cluster, and the end of each block in a cluster
+ * that does not declare its size. It enters the elements that it needs, and reads their children as a flat sequence.
+ */
+final class MatroskaParser extends ElementParser {
+    private static final int EBML = 0x1A45DFA3;
+    private static final int SEGMENT = 0x18538067;
+    private static final int INFO = 0x1549A966;
+    private static final int TRACKS = 0x1654AE6B;
+    private static final int TRACK_ENTRY = 0xAE;
+    private static final int TRACK_NUMBER = 0xD7;
+    private static final int TRACK_TYPE = 0x83;
+    private static final int CLUSTER = 0x1F43B675;
+    private static final int TIMESTAMP = 0xE7;
+    private static final int SIMPLE_BLOCK = 0xA3;
+    private static final int BLOCK_GROUP = 0xA0;
+    private static final int BLOCK = 0xA1;
+    private static final int REFERENCE_BLOCK = 0xFB;
+    private static final int VOID = 0xEC;
+    private static final int CUES = 0x1C53BB6B;
+    private static final int ATTACHMENTS = 0x1941A469;
+
+    /** Any other element is small, so a large one is damage. */
+    private static final Set<Integer> LARGE_ELEMENTS = Set.of(SIMPLE_BLOCK, BLOCK, VOID, CUES, ATTACHMENTS);
+
+    private static final int MAX_SMALL_ELEMENT_BYTES = 8 << 20;
+
+    /** Players reject a file that ends before its first video frame, so the first boundary waits for it this long. */
+    private static final int MAX_BLOCK_COUNT_BEFORE_VIDEO = 64;
+
+    private static final int VIDEO_TRACK_TYPE = 1;
+    private static final int KEY_FRAME_FLAG = 0x80;
+    private static final int BLOCK_HEADER_BYTES = Long.BYTES + 3;
+    private static final long UNKNOWN_SIZE = -1;
+    private static final ByteString UNSIZED_SEGMENT = ByteString.fromHex("1853806701ffffffffffffff");
+    private static final ByteString UNSIZED_CLUSTER = ByteString.fromHex("1f43b67501ffffffffffffff");
+
+    /** The EBML header, the start of a segment, and its information and tracks. */
+    private ByteString fileHeader = ByteString.EMPTY;
+
+    private ByteString clusterTimestamp = ByteString.EMPTY;
+    private int elementId;
+    private int headerBytes;
+    private long elementOffset;
+    private long streamStartOffset;
+    private long videoTrackNumber;
+    private long clusterOffset = -1;
+
+    /** 0 if the cluster does not declare its size, or has ended. */
+    private long clusterEndOffset;
+
+    private int awaitedBlockCount;
+    private boolean isFirstVideoBlockPending;
+    private long groupOffset;
+    private long groupEndOffset;
+    private long groupTrackNumber;
+    private boolean hasGroupReference;
+
+    MatroskaParser(ScanResults results) {
+        super(results);
+    }
+
+    @Override
+    public void resumeAtBoundary(long boundary) {
+        super.resumeAtBoundary(boundary);
+        leaveCluster();
+        clusterOffset = Math.max(clusterOffset, 0);
+    }
+
+    @Override
+    public ContainerFormat getFormat() {
+        return isSearching() ? ContainerFormat.UNSTRUCTURED : ContainerFormat.MATROSKA;
+    }
+
+    @Override
+    public boolean isTruncated() {
+        return !isSearching() && (isInsideElement() || getOffset() < Math.max(clusterEndOffset, groupEndOffset));
+    }
+
+    @Override
+    void parseHeader(ByteBuffer header) {
+        int idBytes = getVarintBytes(header, 0);
+        if (idBytes > Integer.BYTES || (header.limit() > idBytes && header.get(idBytes) == 0)) {
+            skipDamage();
+            return;
+        }
+        if (header.limit() <= idBytes || header.limit() < idBytes + getVarintBytes(header, idBytes)) {
+            return;
+        }
+        elementId = (int) readUnsigned(header, 0, idBytes);
+        headerBytes = header.limit();
+        elementOffset = getOffset() - headerBytes;
+        long bodyBytes = readVarint(header, idBytes);
+        boolean isSizeUsable = bodyBytes != UNKNOWN_SIZE && bodyBytes <= MAX_UNCONFIRMED_BYTES;
+        if (elementId == SEGMENT) {
+            readBody(0, 0);
+        } else if (elementId == CLUSTER) {
+            leaveCluster();
+            clusterOffset = elementOffset;
+            clusterEndOffset = isSizeUsable ? getOffset() + bodyBytes : 0;
+            isFirstVideoBlockPending = true;
+            readBody(0, 0);
+        } else if (elementId == BLOCK_GROUP && isSizeUsable) {
+            groupOffset = elementOffset;
+            groupEndOffset = getOffset() + bodyBytes;
+            hasGroupReference = false;
+            readBody(0, 0);
+        } else if (!isSizeUsable
+                || (bodyBytes > MAX_SMALL_ELEMENT_BYTES && !LARGE_ELEMENTS.contains(elementId))
+                || (clusterEndOffset > 0 && getOffset() + bodyBytes > clusterEndOffset)
+                || (groupEndOffset > 0 && getOffset() + bodyBytes > groupEndOffset)
+                || elementOffset - results.getBoundary() > 2 * MAX_UNCONFIRMED_BYTES) {
+            skipDamage();
+        } else {
+            readBody(bodyBytes, Math.min(bodyBytes, getCollectedByteCount()));
+        }
+    }
+
+    @Override
+    void endElement(ByteString element) {
+        ByteBuffer body = element.substring(headerBytes).asReadOnlyByteBuffer().slice();
+        switch (elementId) {
+            case EBML -> startFile(element);
+            case INFO, TRACKS -> addToFileHeader(element, body);
+            case TIMESTAMP -> clusterTimestamp = element;
+            case REFERENCE_BLOCK -> hasGroupReference = true;
+            case BLOCK -> groupTrackNumber = hasBlockHeader(body) ? readVarint(body, 0) : 0;
+            case SIMPLE_BLOCK -> {
+                if (hasBlockHeader(body)) {
+                    int flags = body.get(getVarintBytes(body, 0) + Short.BYTES);
+                    addBlock(elementOffset, readVarint(body, 0), (flags & KEY_FRAME_FLAG) != 0);
+                }
+            }
+            default -> {}
+        }
+        boolean endsGroup = getOffset() == groupEndOffset;
+        if (endsGroup) {
+            groupEndOffset = 0;
+            addBlock(groupOffset, groupTrackNumber, !hasGroupReference);
+        }
+        // The children of a segment, such as the cues after the last cluster, have ids of four bytes.
+        boolean followsClusters = clusterOffset >= 0 && elementId >>> 24 != 0 && elementId != CLUSTER;
+        if (clusterEndOffset == 0
+                ? ((endsGroup || elementId == SIMPLE_BLOCK) && awaitedBlockCount == 0) || followsClusters
+                : getOffset() == clusterEndOffset) {
+            clusterEndOffset = 0;
+            results.addBoundary(getOffset());
+        }
+    }
+
+    @Override
+    int matchSignature(long lastBytes) {
+        return (int) lastBytes == CLUSTER || (int) lastBytes == EBML ? Integer.BYTES : 0;
+    }
+
+    private long getCollectedByteCount() {
+        return switch (elementId) {
+            case EBML, INFO, TRACKS -> results.getMaxHeaderBytes();
+            case TIMESTAMP, SIMPLE_BLOCK, BLOCK -> BLOCK_HEADER_BYTES;
+            default -> 0;
+        };
+    }
+
+    private void skipDamage() {
+        startSearch();
+        leaveCluster();
+    }
+
+    private void leaveCluster() {
+        clusterEndOffset = 0;
+        groupEndOffset = 0;
+        isFirstVideoBlockPending = false;
+    }
+
+    private void startFile(ByteString ebmlHeader) {
+        if (elementOffset > 0) {
+            results.addStreamStart(elementOffset);
+        }
+        leaveCluster();
+        streamStartOffset = elementOffset;
+        fileHeader = results.hasListener() ? ebmlHeader.concat(UNSIZED_SEGMENT) : ByteString.EMPTY;
+        videoTrackNumber = 0;
+        clusterOffset = -1;
+    }
+
+    private void addToFileHeader(ByteString element, ByteBuffer body) {
+        if (clusterOffset < 0 && results.hasListener() && fileHeader.size() < results.getMaxHeaderBytes()) {
+            fileHeader = fileHeader.concat(element);
+        }
+        if (clusterOffset < 0 && elementId == TRACKS) {
+            findVideoTrack(body);
+            awaitedBlockCount = MAX_BLOCK_COUNT_BEFORE_VIDEO;
+        }
+    }
+
+    private void findVideoTrack(ByteBuffer tracks) {
+        long trackNumber = 0;
+        long trackType = 0;
+        int index = 0;
+        while (videoTrackNumber == 0 && index < tracks.limit()) {
+            int sizeIndex = index + getVarintBytes(tracks, index);
+            int bodyIndex = sizeIndex < tracks.limit() ? sizeIndex + getVarintBytes(tracks, sizeIndex) : -1;
+            long bodyBytes = bodyIndex < 0 || bodyIndex > tracks.limit() ? -1 : readVarint(tracks, sizeIndex);
+            if (bodyBytes < 0 || bodyBytes > tracks.limit() - bodyIndex) {
+                return;
+            }
+            int id = (int) readUnsigned(tracks, index, sizeIndex - index);
+            if (id == TRACK_ENTRY) {
+                trackNumber = 0;
+                trackType = 0;
+            } else if (id == TRACK_NUMBER) {
+                trackNumber = readUnsigned(tracks, bodyIndex, (int) bodyBytes);
+            } else if (id == TRACK_TYPE) {
+                trackType = readUnsigned(tracks, bodyIndex, (int) bodyBytes);
+            }
+            videoTrackNumber = trackType == VIDEO_TRACK_TYPE ? trackNumber : 0;
+            index = bodyIndex + (id == TRACK_ENTRY ? 0 : (int) bodyBytes);
+        }
+    }
+
+    private void addBlock(long blockOffset, long trackNumber, boolean isKeyFrame) {
+        if (videoTrackNumber != 0 && trackNumber != videoTrackNumber) {
+            awaitedBlockCount = Math.max(0, awaitedBlockCount - 1);
+            return;
+        }
+        awaitedBlockCount = 0;
+        // The first cluster follows the stream's own header, and not a boundary.
+        if (isKeyFrame && !fileHeader.isEmpty() && results.getBoundary() > streamStartOffset) {
+            if (isFirstVideoBlockPending && results.getBoundary() <= clusterOffset) {
+                results.addBoundary(clusterOffset);
+                results.addKeyFrame(clusterOffset, fileHeader);
+            } else if (videoTrackNumber != 0 || clusterEndOffset == 0) {
+                results.addKeyFrame(
+                        blockOffset, fileHeader.concat(UNSIZED_CLUSTER).concat(clusterTimestamp));
+            }
+        }
+        isFirstVideoBlockPending = false;
+    }
+
+    private static boolean hasBlockHeader(ByteBuffer block) {
+        return block.hasRemaining() && getVarintBytes(block, 0) + Short.BYTES < block.limit();
+    }
+
+    private static int getVarintBytes(ByteBuffer bytes, int index) {
+        return Integer.numberOfLeadingZeros(Byte.toUnsignedInt(bytes.get(index))) - (Integer.SIZE - Byte.SIZE) + 1;
+    }
+
+    /** Returns {@link #UNKNOWN_SIZE} if all bits of the value are set. */
+    private static long readVarint(ByteBuffer bytes, int index) {
+        int byteCount = getVarintBytes(bytes, index);
+        long mask = (1L << (7 * byteCount)) - 1;
+        long value = readUnsigned(bytes, index, byteCount) & mask;
+        return value == mask ? UNKNOWN_SIZE : value;
+    }
+
+    private static long readUnsigned(ByteBuffer bytes, int index, int byteCount) {
+        long value = 0;
+        for (int count = 0; count < byteCount; count++) {
+            value = value << Byte.SIZE | Byte.toUnsignedLong(bytes.get(index + count));
+        }
+        return value;
+    }
+}

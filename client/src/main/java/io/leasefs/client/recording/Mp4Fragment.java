@@ -1,0 +1,139 @@
+package io.leasefs.client.recording;
+
+import io.leasefs.client.recording.Mp4Movie.SampleDefaults;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Reads a {@code moof} box: where its samples lie, and whether it starts with a key frame. Offsets are relative to the
+ * box. It also rewrites absolute offsets in the box as relative ones.
+ */
+final class Mp4Fragment {
+    private static final int BASE_OFFSET_PRESENT = 0x1;
+    private static final int DESCRIPTION_INDEX_PRESENT = 0x2;
+    private static final int DEFAULT_DURATION_PRESENT = 0x8;
+    private static final int DEFAULT_SIZE_PRESENT = 0x10;
+    private static final int DEFAULT_FLAGS_PRESENT = 0x20;
+    private static final int BASE_IS_MOOF = 0x20000;
+
+    private static final int DATA_OFFSET_PRESENT = 0x1;
+    private static final int FIRST_FLAGS_PRESENT = 0x4;
+    private static final int DURATION_PRESENT = 0x100;
+    private static final int SIZE_PRESENT = 0x200;
+    private static final int FLAGS_PRESENT = 0x400;
+    private static final int TIME_OFFSET_PRESENT = 0x800;
+    private static final int SAMPLE_FIELDS = DURATION_PRESENT | SIZE_PRESENT | FLAGS_PRESENT | TIME_OFFSET_PRESENT;
+
+    private static final int NON_SYNC_SAMPLE = 0x10000;
+
+    /** The header of an empty {@code free} box. */
+    private static final long PADDING_BOX = 0x00000008_66726565L;
+
+    private final Mp4Movie movie;
+    private long dataEnd = Long.MIN_VALUE;
+    private long nextDataOffset;
+    private boolean hasVideoSample;
+    private boolean startsWithKeyFrame;
+    private boolean isRewritten;
+
+    /**
+     * @param fileOffset the offset of {@code box} in the file that its absolute offsets refer to, or -1 if unknown
+     * @throws java.nio.BufferUnderflowException if a box is too short for its fields
+     */
+    Mp4Fragment(Mp4Box box, long fileOffset, Mp4Movie movie) {
+        this.movie = movie;
+        this.startsWithKeyFrame = movie.videoTrackId() == 0;
+        for (Mp4Box track : box.findBoxes("traf")) {
+            for (Mp4Box trackHeader : track.findBoxes("tfhd")) {
+                parseTrack(trackHeader, track.findBoxes("trun"), fileOffset);
+            }
+        }
+    }
+
+    boolean hasSamples() {
+        return dataEnd != Long.MIN_VALUE;
+    }
+
+    long getDataEnd() {
+        return dataEnd;
+    }
+
+    boolean startsWithKeyFrame() {
+        return startsWithKeyFrame;
+    }
+
+    boolean isRewritten() {
+        return isRewritten;
+    }
+
+    private void parseTrack(Mp4Box trackHeader, List<Mp4Box> runs, long fileOffset) {
+        ByteBuffer body = trackHeader.getBody();
+        int flags = body.getInt();
+        int trackId = body.getInt();
+        long base = (flags & BASE_IS_MOOF) != 0 ? 0 : nextDataOffset;
+        if ((flags & BASE_OFFSET_PRESENT) != 0) {
+            long absoluteBase = body.getLong();
+            base = fileOffset < 0 ? 0 : absoluteBase - fileOffset;
+        }
+        SampleDefaults defaults = movie.defaultsByTrackId().getOrDefault(trackId, new SampleDefaults(0, 0));
+        readField(body, flags, DESCRIPTION_INDEX_PRESENT, 0);
+        readField(body, flags, DEFAULT_DURATION_PRESENT, 0);
+        defaults = new SampleDefaults(readField(body, flags, DEFAULT_SIZE_PRESENT, defaults.size()), (int)
+                readField(body, flags, DEFAULT_FLAGS_PRESENT, defaults.flags()));
+        nextDataOffset = base;
+        for (Mp4Box run : runs) {
+            parseRun(run.getBody(), base, defaults, trackId == movie.videoTrackId());
+        }
+        if ((flags & BASE_OFFSET_PRESENT) != 0 && trackHeader.getHeaderBytes() == Mp4Box.HEADER_BYTES) {
+            removeAbsoluteBase(trackHeader, runs, base);
+        }
+    }
+
+    private void parseRun(ByteBuffer run, long base, SampleDefaults defaults, boolean isVideo) {
+        int flags = run.getInt();
+        long sampleCount = Integer.toUnsignedLong(run.getInt());
+        if ((flags & DATA_OFFSET_PRESENT) != 0) {
+            nextDataOffset = base + run.getInt();
+        }
+        long firstFlags = readField(run, flags, FIRST_FLAGS_PRESENT, defaults.flags());
+        boolean hasSampleFields = (flags & SAMPLE_FIELDS) != 0;
+        for (long index = 0; hasSampleFields && index < sampleCount; index++) {
+            readField(run, flags, DURATION_PRESENT, 0);
+            nextDataOffset += readField(run, flags, SIZE_PRESENT, defaults.size());
+            long sampleFlags = readField(run, flags, FLAGS_PRESENT, firstFlags);
+            firstFlags = index == 0 ? sampleFlags : firstFlags;
+            readField(run, flags, TIME_OFFSET_PRESENT, 0);
+        }
+        if (!hasSampleFields) {
+            nextDataOffset += sampleCount * defaults.size();
+        }
+        if (sampleCount > 0) {
+            dataEnd = Math.max(dataEnd, nextDataOffset);
+            if (isVideo && !hasVideoSample) {
+                hasVideoSample = true;
+                startsWithKeyFrame = (firstFlags & NON_SYNC_SAMPLE) == 0;
+            }
+        }
+    }
+
+    /** Makes the offsets of a track relative to the {@code moof} box. A padding box keeps all sizes as they are. */
+    private void removeAbsoluteBase(Mp4Box trackHeader, List<Mp4Box> runs, long base) {
+        for (Mp4Box run : runs) {
+            ByteBuffer body = run.getBody();
+            if ((body.getInt(0) & DATA_OFFSET_PRESENT) != 0) {
+                body.putInt(8, (int) (body.getInt(8) + base));
+            }
+        }
+        ByteBuffer body = trackHeader.getBody();
+        byte[] laterFields = new byte[body.limit() - 2 * Long.BYTES];
+        body.get(2 * Long.BYTES, laterFields);
+        body.putInt(0, (body.getInt(0) & ~BASE_OFFSET_PRESENT) | BASE_IS_MOOF);
+        body.position(Long.BYTES).put(laterFields).putLong(PADDING_BOX);
+        trackHeader.bytes().putInt(0, trackHeader.bytes().limit() - Long.BYTES);
+        isRewritten = true;
+    }
+
+    private static long readField(ByteBuffer bytes, int flags, int presenceFlag, long defaultValue) {
+        return (flags & presenceFlag) == 0 ? defaultValue : Integer.toUnsignedLong(bytes.getInt());
+    }
+}

@@ -1,0 +1,172 @@
+package io.leasefs.client.recording;
+
+import static io.leasefs.client.recording.BoundaryScanner.MAX_LOOKAHEAD_BYTES;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the offsets between transport packets at which no elementary stream has a partial frame.
+ *
+ * <p>The end of a video frame is known only when the next one starts, so such a stream is <i>open</i> after each of its
+ * packets. The end of every packet is a candidate. The next packet of an open stream either starts a frame, or refutes
+ * all candidates since that stream's previous packet. A candidate that no open stream can refute is a boundary.
+ */
+final class Multiplex {
+    /**
+     * About 5 s of video. A stream that is silent for this many frames of another has stopped. After this many frames
+     * of the primary stream without a boundary, its frame starts are the boundaries until there is a true one.
+     */
+    private static final int MAX_FRAME_COUNT_PER_BOUNDARY = 128;
+
+    /** A shorter stream may hold only tables, and players do not detect its format. */
+    private static final int MIN_STREAM_BYTES = 12 * TransportPacket.PACKET_BYTES;
+
+    /** Bounds the bytes that an endless frame can keep from being flushed. */
+    private static final int MAX_BOUNDARY_DISTANCE_BYTES = 32 << 20;
+
+    /** Leaves room for the bytes that the parser has not passed on yet. */
+    private static final int MAX_CANDIDATE_AGE_BYTES = MAX_LOOKAHEAD_BYTES - (128 << 10);
+
+    private final ScanResults results;
+    private final ProgramTables tables = new ProgramTables();
+    private final KeyFrameFinder keyFrameFinder;
+    private final Map<Integer, ElementaryStream> streams = new HashMap<>();
+
+    /** In ascending order of {@code refutableOffset}. */
+    private final Set<ElementaryStream> openStreams = new LinkedHashSet<>();
+
+    private final ArrayDeque<Long> candidates = new ArrayDeque<>();
+
+    /** The first video stream, or without one the first stream. */
+    private @Nullable ElementaryStream primaryStream;
+
+    private int primaryFrameCountSinceBoundary;
+
+    Multiplex(ScanResults results) {
+        this.results = results;
+        this.keyFrameFinder = new KeyFrameFinder(results, tables);
+    }
+
+    void addPacket(TransportPacket packet, PacketLayout layout, long startOffset) {
+        long endOffset = startOffset + layout.totalBytes;
+        boolean hasPayload =
+                packet.getPayloadBytes() > 0 && packet.getPid() != TransportPacket.NULL_PID && !packet.hasError();
+        if (hasPayload && !tables.addPacket(packet, layout)) {
+            addStreamPacket(packet, layout, startOffset);
+        } else if (!candidates.isEmpty() && candidates.getLast() == startOffset) {
+            candidates.removeLast();
+        }
+        candidates.addLast(endOffset);
+        confirmCandidates();
+        while (!candidates.isEmpty() && endOffset - candidates.getFirst() > MAX_CANDIDATE_AGE_BYTES) {
+            candidates.removeFirst();
+        }
+        if (endOffset - results.getBoundary() >= MAX_BOUNDARY_DISTANCE_BYTES) {
+            results.addBoundary(endOffset);
+        }
+    }
+
+    /** Handles a gap in the stream. */
+    void endAllFrames() {
+        if (!streams.isEmpty()) {
+            streams.values().forEach(ElementaryStream::endFrame);
+            openStreams.clear();
+            keyFrameFinder.discardFrame();
+        }
+        candidates.clear();
+    }
+
+    long getSettledOffset() {
+        return candidates.isEmpty() ? Long.MAX_VALUE : candidates.getFirst();
+    }
+
+    private void addStreamPacket(TransportPacket packet, PacketLayout layout, long startOffset) {
+        long endOffset = startOffset + layout.totalBytes;
+        ElementaryStream stream = streams.computeIfAbsent(packet.getPid(), pid -> new ElementaryStream());
+        if (packet.isUnitStart()) {
+            stream.setCodec(tables.getCodec(packet.getPid()));
+        }
+        ElementaryStream.Event event = stream.addPacket(packet, startOffset);
+        switch (event) {
+            case NONE -> {}
+            case PARTIAL_HEADER -> {
+                if (openStreams.add(stream)) {
+                    stream.refutableOffset = endOffset;
+                }
+            }
+            case CONTINUATION -> refuteCandidates(stream.refutableOffset);
+            case FRAME_START -> startFrame(stream, packet, layout);
+        }
+        boolean isPrimary = stream.equals(primaryStream);
+        if (isPrimary && event != ElementaryStream.Event.NONE) {
+            keyFrameFinder.addPayload(packet);
+        }
+        if (event == ElementaryStream.Event.CONTINUATION || event == ElementaryStream.Event.FRAME_START) {
+            stream.refutableOffset = endOffset;
+            openStreams.remove(stream);
+            if (stream.isOpen()) {
+                openStreams.add(stream);
+            } else if (isPrimary) {
+                keyFrameFinder.endFrame();
+            }
+        }
+    }
+
+    private void startFrame(ElementaryStream stream, TransportPacket packet, PacketLayout layout) {
+        long frameOffset = stream.getUnitOffset();
+        refuteCandidates(frameOffset + 1);
+        if (stream.equals(primaryStream)) {
+            keyFrameFinder.endFrame();
+        }
+        if (stream.isSection()) {
+            return;
+        }
+        if (++stream.frameCountInWindow >= MAX_FRAME_COUNT_PER_BOUNDARY) {
+            closeStoppedStreams(stream.windowOffset);
+            stream.frameCountInWindow = 0;
+            stream.windowOffset = frameOffset;
+        }
+        if (primaryStream == null || (stream.isVideo() && !primaryStream.isVideo())) {
+            primaryStream = stream;
+        }
+        if (stream.equals(primaryStream)) {
+            keyFrameFinder.startFrame(stream, packet, layout);
+            primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
+            if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY
+                    && frameOffset >= Math.min(getSettledOffset(), stream.getLastPacketOffset())) {
+                results.addBoundary(frameOffset);
+            }
+        }
+    }
+
+    private void closeStoppedStreams(long windowOffset) {
+        openStreams.removeIf(stream -> stream.refutableOffset < windowOffset);
+        if (primaryStream != null && primaryStream.refutableOffset < windowOffset) {
+            primaryStream = null;
+            keyFrameFinder.discardFrame();
+        }
+    }
+
+    private void refuteCandidates(long firstOffset) {
+        while (!candidates.isEmpty() && candidates.getLast() >= firstOffset) {
+            candidates.removeLast();
+        }
+    }
+
+    private void confirmCandidates() {
+        long refutableOffset =
+                openStreams.isEmpty() ? Long.MAX_VALUE : openStreams.iterator().next().refutableOffset;
+        while (!candidates.isEmpty() && candidates.getFirst() < refutableOffset) {
+            long boundary = candidates.removeFirst();
+            primaryFrameCountSinceBoundary = 0;
+            if (boundary >= MIN_STREAM_BYTES) {
+                results.addBoundary(boundary);
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.leasefs.client.recording;
+
+import static io.leasefs.client.recording.TransportPacket.COUNTER_MASK;
+import static io.leasefs.client.recording.TransportPacket.HEADER_BYTES;
+import static io.leasefs.client.recording.TransportPacket.NULL_PID;
+import static io.leasefs.client.recording.TransportPacket.PAT_PID;
+
+import java.nio.ByteBuffer;
+
+/** How the 188-byte packets of a transport stream are stored. */
+enum PacketLayout {
+    PLAIN(0, 188),
+    /** Each packet is followed by Reed-Solomon parity. */
+    DVB(0, 204),
+    /** Each packet follows its arrival timestamp. */
+    M2TS(4, 192);
+
+    enum Match {
+        NO,
+        NEEDS_MORE_BYTES,
+        YES
+    }
+
+    static final int MAX_PREFIX_BYTES = 4;
+
+    /** This many consecutive packets establish synchronization. */
+    private static final int SYNC_PACKET_COUNT = 5;
+
+    final int prefixBytes;
+    final int totalBytes;
+
+    PacketLayout(int prefixBytes, int totalBytes) {
+        this.prefixBytes = prefixBytes;
+        this.totalBytes = totalBytes;
+    }
+
+    /**
+     * Tests whether packets in this layout start with the sync byte at {@code syncIndex}. Valid headers do not suffice,
+     * because text and fixed-size records can repeat one at the right distance. One packet must also have content that
+     * they do not have.
+     */
+    Match matchPackets(ByteBuffer bytes, int syncIndex) {
+        if (syncIndex - prefixBytes < bytes.position()) {
+            return Match.NO;
+        }
+        for (int count = 0; count < SYNC_PACKET_COUNT; count++) {
+            int index = syncIndex + count * totalBytes;
+            if (index + HEADER_BYTES >= bytes.limit()) {
+                return Match.NEEDS_MORE_BYTES;
+            }
+            if (!new TransportPacket(bytes, index).isWellFormed()) {
+                return Match.NO;
+            }
+        }
+        if (syncIndex - prefixBytes + SYNC_PACKET_COUNT * totalBytes > bytes.limit()) {
+            return Match.NEEDS_MORE_BYTES;
+        }
+        for (int count = 0; count < SYNC_PACKET_COUNT; count++) {
+            var packet = new TransportPacket(bytes, syncIndex + count * totalBytes);
+            if (packet.startsPesPacket()
+                    || (packet.getPid() == PAT_PID && packet.isUnitStart())
+                    || (packet.getPid() == NULL_PID && packet.hasOnlyClearPayload())
+                    || continuesEarlierPacket(packet, syncIndex)) {
+                return Match.YES;
+            }
+        }
+        return Match.NO;
+    }
+
+    private boolean continuesEarlierPacket(TransportPacket packet, int syncIndex) {
+        for (int index = syncIndex; index < packet.startIndex(); index += totalBytes) {
+            var earlier = new TransportPacket(packet.bytes(), index);
+            if (earlier.getPid() == packet.getPid()
+                    && packet.hasOnlyClearPayload()
+                    && ((earlier.getContinuityCounter() + 1) & COUNTER_MASK) == packet.getContinuityCounter()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

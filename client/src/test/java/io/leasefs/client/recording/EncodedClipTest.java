@@ -1,0 +1,259 @@
+package io.leasefs.client.recording;
+
+import static io.leasefs.client.recording.Clips.FRAGMENTED_MP4;
+import static io.leasefs.client.recording.Clips.H264_AND_AAC;
+import static io.leasefs.client.recording.Clips.MATROSKA;
+import static io.leasefs.client.recording.Clips.MPEG_TS;
+import static io.leasefs.client.recording.SyntheticContainers.PACKET_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cuts and splits the output of ffmpeg's encoders and muxers, and decodes the results. */
+class EncodedClipTest {
+    /** Per clip. -Dcuts=1000 decodes the clips at every boundary. */
+    private static final int CUT_COUNT = Integer.getInteger("cuts", 3);
+
+    private static final String HEVC =
+            " -c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=25:open-gop=0:pools=none";
+    private static final String VP9_AND_OPUS = " -c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25 -c:a libopus";
+
+    private final ScannedStream stream = new ScannedStream();
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                H264_AND_AAC + MPEG_TS,
+                H264_AND_AAC + MPEG_TS + " -muxrate 2M",
+                H264_AND_AAC + MPEG_TS + " -omit_video_pes_length 0",
+                H264_AND_AAC + MPEG_TS + " -map 0:v -map 0:v -map 0:a -map 0:a",
+                H264_AND_AAC + MPEG_TS + " -mpegts_flags latm+system_b+nit -pes_payload_size 0",
+                H264_AND_AAC + " -c:a pcm_bluray" + MPEG_TS + " -mpegts_m2ts_mode 1",
+                " -c:v mpeg2video -bf 2 -g 25 -flags +cgop -sc_threshold 1000000000 -c:a mp2" + MPEG_TS,
+                " -c:v mpeg4 -g 25 -c:a libopus" + MPEG_TS,
+                HEVC + " -c:a ac3" + MPEG_TS,
+                H264_AND_AAC + FRAGMENTED_MP4,
+                H264_AND_AAC + FRAGMENTED_MP4 + " -frag_duration 200000",
+                H264_AND_AAC + " -f mp4 -movflags frag_keyframe",
+                H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov",
+                H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov+omit_tfhd_offset",
+                H264_AND_AAC + " -f mp4 -movflags frag_keyframe+dash+separate_moof",
+                H264_AND_AAC + " -f mp4 -movflags frag_every_frame+cmaf+delay_moov -write_prft wallclock",
+                H264_AND_AAC + " -f ismv -movflags frag_keyframe",
+                H264_AND_AAC + " -c:a pcm_alaw -f mov -movflags frag_keyframe+empty_moov",
+                HEVC + " -an" + FRAGMENTED_MP4,
+                H264_AND_AAC + MATROSKA,
+                H264_AND_AAC + " -c:a pcm_mulaw" + MATROSKA + " -cluster_time_limit 200 -live 1",
+                VP9_AND_OPUS + " -f webm",
+            })
+    void decodesWhenCutAtBoundaryAndWhenSplitAtEntryPoints(String outputOptions) throws Exception {
+        byte[] clip = Clips.encodeClip(3, outputOptions);
+        stream.scanInPieces(clip, 11);
+
+        assertThat(stream.boundaries).hasSizeGreaterThanOrEqualTo(outputOptions.contains(MPEG_TS) ? 70 : 3);
+        assertThat(stream.scanner.isTruncated()).isFalse();
+        assertCutsAndSplitsDecode(decodeFrames(clip), clip);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" -c:a aac" + MPEG_TS, " -c:a aac" + FRAGMENTED_MP4 + " -frag_duration 500000", MATROSKA})
+    void splitsAudioWithoutVideo(String outputOptions) throws Exception {
+        stream.scanInPieces(Clips.encodeClip(12, " -vn" + outputOptions), 4096);
+
+        List<byte[]> files = stream.splitAtEntryPoints();
+        assertThat(files).hasSizeGreaterThan(2);
+        assertThat(decodeFrames(files.get(1))).isNotEmpty();
+    }
+
+    @Test
+    void findsFramesInPacketsWithParity() throws Exception {
+        byte[] plainClip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
+        var clip = new ByteArrayOutputStream();
+        for (int index = 0; index < plainClip.length; index += PACKET_BYTES) {
+            clip.write(plainClip, index, PACKET_BYTES);
+            clip.writeBytes(generateGarbage(16, index));
+        }
+        stream.scanInPieces(clip.toByteArray(), 100);
+
+        assertThat(stream.boundaries).hasSizeGreaterThan(70).allMatch(boundary -> boundary % 204 == 0);
+        assertCutsAndSplitsDecode(decodeFrames(plainClip), clip.toByteArray());
+    }
+
+    /** Browsers and GStreamer write clusters whose size is unknown, and that may span several key frames. */
+    @Test
+    void findsBlocksInClustersOfUnknownSize() throws Exception {
+        byte[] clip = Clips.encodeClip(3, VP9_AND_OPUS + " -f webm -live 1");
+        List<String> allFrames = decodeFrames(clip);
+        byte[] clusterId = ByteString.fromHex("1f43b675").toByteArray();
+        for (int index = 0; index + 12 < clip.length; index++) {
+            if (Arrays.equals(clip, index, index + 4, clusterId, 0, 4)) {
+                int sizeBytes = Integer.numberOfLeadingZeros(Byte.toUnsignedInt(clip[index + 4])) - 23;
+                Arrays.fill(clip, index + 4, index + 4 + sizeBytes, (byte) 0xFF);
+                clip[index + 4] = (byte) (0xFF >> (sizeBytes - 1));
+            }
+        }
+        stream.scanInPieces(clip, 11);
+
+        assertThat(stream.boundaries).hasSizeGreaterThan(200);
+        assertCutsAndSplitsDecode(allFrames, clip);
+        assertContinuationsHaveSameBoundaries(clip);
+    }
+
+    @Test
+    void repeatsParameterSetsThatOnlyFirstKeyFrameHas() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
+        List<String> allFrames = decodeFrames(clip);
+        for (int index = 20 * PACKET_BYTES; index + 5 < clip.length; index++) {
+            int code = clip[index + 4] & 0x9F;
+            if (ByteBuffer.wrap(clip).getInt(index) == 1 && (code == 7 || code == 8)) {
+                // An unspecified NAL unit type, which decoders ignore.
+                clip[index + 4] = 30;
+            }
+        }
+        stream.scanInPieces(clip, 1000);
+
+        assertCutsAndSplitsDecode(allFrames, clip);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 187, 5000, 100_000, 3_000_001})
+    void findsSameFramesAfterGarbage(int garbageBytes) throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
+        Set<Long> frameEnds = findOffsetsBetweenPesPackets(clip);
+        for (int round = 0; round < 3; round++) {
+            stream.scanInPieces(generateGarbage(garbageBytes, round), 4000);
+            long startOffset = stream.getOffset();
+            stream.scanBytes(Arrays.copyOf(clip, 6 * PACKET_BYTES));
+            stream.boundaries.clear();
+            stream.scanInPieces(Arrays.copyOfRange(clip, 6 * PACKET_BYTES, clip.length), 100);
+
+            assertThat(stream.boundaries)
+                    .hasSizeGreaterThan(45)
+                    .allMatch(boundary -> frameEnds.contains(boundary - startOffset));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FRAGMENTED_MP4, " -f mp4 -movflags frag_keyframe+empty_moov", MATROSKA})
+    void splitsAtRestartOfEncoderAndResynchronizesAfterGarbage(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + format);
+        stream.scanInPieces(Bytes.concat(clip, clip, new byte[100_000], clip), 1000);
+
+        assertThat(stream.entryPoints.stream().filter(EntryPoint::isStreamStart).map(EntryPoint::offset))
+                .containsExactly((long) clip.length, 2L * clip.length + 100_000);
+        List<byte[]> files = stream.splitAtEntryPoints();
+        assertThat(files).hasSize(6);
+        assertThat(decodeFrames(files.getLast())).isEqualTo(decodeFrames(files.get(1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                MPEG_TS,
+                MPEG_TS + " -mpegts_m2ts_mode 1 -an",
+                FRAGMENTED_MP4 + " -frag_duration 200000",
+                " -f mp4 -movflags frag_keyframe+dash+separate_moof",
+                " -f mp4 -movflags frag_keyframe+empty_moov",
+                MATROSKA
+            })
+    void recognizesStreamFromEachOfItsBoundaries(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + format);
+        stream.scanInPieces(clip, 11);
+        assertContinuationsHaveSameBoundaries(clip);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, " -f mp4 -movflags frag_keyframe", MATROSKA})
+    void scansDamagedClipsWithoutException(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + " -s 32x32 -b:a 8k -g 5" + format);
+        var random = new Random(1);
+        for (int round = 0; round < Integer.getInteger("mutations", 3000); round++) {
+            byte[] damagedClip = clip.clone();
+            for (int count = 1 + random.nextInt(30); count > 0; count--) {
+                damagedClip[random.nextInt(1 + random.nextInt(clip.length))] =
+                        (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt());
+            }
+            var damagedStream = new ScannedStream();
+            damagedStream.scanInPieces(damagedClip, 1 + random.nextInt(2000));
+            assertThat(damagedStream.boundaries).isSorted().allMatch(boundary -> boundary <= clip.length);
+            assertThat(damagedStream.splitAtEntryPoints()).isNotEmpty();
+        }
+    }
+
+    private void assertContinuationsHaveSameBoundaries(byte[] clip) {
+        var expectedBoundaries = new HashSet<>(stream.boundaries);
+        // The first bytes of a 192-byte packet have no signature.
+        for (long start :
+                stream.boundaries.stream().filter(offset -> offset > 11).toList()) {
+            var scanner = BoundaryScanner.createForContinuation();
+            for (int index = (int) start; index < Math.min(clip.length, start + 50_000); index += 11) {
+                scanner.scanBytes(ByteBuffer.wrap(clip, index, Math.min(11, clip.length - index)));
+                assertThat(expectedBoundaries.contains(start + scanner.getBoundary()))
+                        .as("boundary %d after the start at %d", scanner.getBoundary(), start)
+                        .isTrue();
+            }
+        }
+    }
+
+    private void assertCutsAndSplitsDecode(List<String> allFrames, byte[] clip) throws Exception {
+        List<Long> boundaries = stream.boundaries;
+        for (int index = 0; index < boundaries.size(); index += Math.ceilDiv(boundaries.size(), CUT_COUNT)) {
+            List<String> frames =
+                    decodeFrames(Arrays.copyOf(clip, boundaries.get(index).intValue()));
+            assertThat(frames).isSubsetOf(allFrames);
+            assertThat(frames.isEmpty() && index > 2).isFalse();
+        }
+        var splitFrames = new ArrayList<String>();
+        for (byte[] file : stream.splitAtEntryPoints()) {
+            splitFrames.addAll(decodeFrames(file));
+        }
+        assertThat(stream.entryPoints).hasSizeGreaterThanOrEqualTo(2);
+        assertThat(splitFrames).isEqualTo(allFrames);
+    }
+
+    /** Returns the offsets after which the next packet of every PID starts a unit. */
+    private static Set<Long> findOffsetsBetweenPesPackets(byte[] clip) {
+        var offsets = new HashSet<>(Set.of((long) clip.length));
+        var continuedPids = new HashSet<Integer>();
+        for (int index = clip.length - PACKET_BYTES; index >= 0; index -= PACKET_BYTES) {
+            int flagsAndPid = ByteBuffer.wrap(clip).getShort(index + 1);
+            if ((flagsAndPid & 0x4000) == 0) {
+                continuedPids.add(flagsAndPid & 0x1FFF);
+            } else {
+                continuedPids.remove(flagsAndPid & 0x1FFF);
+            }
+            if (continuedPids.isEmpty()) {
+                offsets.add((long) index);
+            }
+        }
+        return offsets;
+    }
+
+    private static byte[] generateGarbage(int byteCount, long seed) {
+        byte[] garbage = new byte[byteCount];
+        new Random(seed).nextBytes(garbage);
+        return garbage;
+    }
+
+    private List<String> decodeFrames(byte[] clip) throws Exception {
+        return Clips.decodeFrames("-i " + Files.write(directory.resolve("clip"), clip));
+    }
+}
