@@ -57,6 +57,10 @@ public final class Packets {
         return HEADER_BYTES + getPayloadLength(buffer, index);
     }
 
+    public static long getFileId(ByteBuf buffer, int index) {
+        return buffer.getLong(index + FILE_ID_INDEX);
+    }
+
     public static long getStartOffset(ByteBuf buffer, int index) {
         return buffer.getLong(index + OFFSET_INDEX);
     }

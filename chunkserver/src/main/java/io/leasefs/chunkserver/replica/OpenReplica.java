@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaView;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,11 @@ public final class OpenReplica {
     /** Whether the chunk is sealed and this replica is not current. A restart forgets it. */
     boolean isStale;
 
-    /** Whether the packets were read back after the last append. */
+    /** Whether the packets were read back after the last append, and no read has failed since. */
     boolean isVerified;
+
+    /** Whether the last fence could neither read every packet nor write to the disk. */
+    boolean mayBeOffline;
 
     OpenReplica(UnsealedReplica stored, Volume volume, boolean isCreatedByThisProcess) {
         this.stored = stored;
@@ -80,7 +84,13 @@ public final class OpenReplica {
 
     /** A continuous replica holds every packet that it has ever acknowledged. */
     boolean isContinuous() {
-        return isCreatedByThisProcess && !stored.isFailed();
+        return isCreatedByThisProcess && !stored.isFailed() && stored.getDamage() == null;
+    }
+
+    /** Returns whether the last verification hit an I/O error, which an outage of the disk also causes. */
+    boolean hasReadError() {
+        ReplicaDamage damage = stored.getDamage();
+        return damage != null && damage.getHasReadError();
     }
 
     ReplicaView describeView() {

@@ -11,7 +11,6 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.DeleteReplica;
@@ -20,6 +19,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.SealReplica;
 import java.io.IOException;
 import java.util.Comparator;
@@ -106,7 +106,8 @@ public final class ReplicaManager {
             replica.isFenced = true;
             replica.terminateStream(LeaseFsException.createFailure(
                     ErrorCode.LEASE_LOST, "chunk %s was fenced at version %d", chunkId, command.getVersion()));
-            return (replica.isVerified ? CompletableFuture.<Void>completedFuture(null) : verifyOpenReplica(replica))
+            boolean needsVerification = !replica.isVerified || replica.hasReadError();
+            return (needsVerification ? verifyOpenReplica(replica) : CompletableFuture.<Void>completedFuture(null))
                     .thenCompose(_ -> storeVersion(replica, command.getVersion()))
                     .thenApply(_ -> {
                         table.publishChange(chunkId);
@@ -185,7 +186,12 @@ public final class ReplicaManager {
             return recordAnyError(replica, marked);
         }
         OpenReplica open = table.findOpenReplica(replica.getChunkId());
-        if (open == null || open.getStored().isFailed()) {
+        if (open == null) {
+            return completedFuture(null);
+        }
+        if (open.getStored().getDamage() != null) {
+            // Every read of the known damage arrives here. Only a fence needs the exact extents.
+            open.isVerified = false;
             return completedFuture(null);
         }
         recordError(replica, cause);
@@ -231,10 +237,13 @@ public final class ReplicaManager {
         return replica != null && !replica.isStale && replica.hasPipelineId(command.getPipelineId()) ? replica : null;
     }
 
+    /** After a read error the version is written again, because only a working disk shows that the error is permanent. */
     private CompletableFuture<Void> storeVersion(OpenReplica replica, long version) {
         UnsealedReplica stored = replica.getStored();
-        return isInTable(stored) && !stored.isFailed() && stored.getVersion() < version
-                ? recordAnyError(stored, stored.fenceReplica(version))
+        replica.mayBeOffline = replica.hasReadError();
+        boolean needsWrite = stored.getVersion() < version || (stored.getVersion() == version && replica.mayBeOffline);
+        return isInTable(stored) && !stored.isFailed() && needsWrite
+                ? recordAnyError(stored, stored.fenceReplica(version).thenRun(() -> replica.mayBeOffline = false))
                 : completedFuture(null);
     }
 
@@ -244,14 +253,20 @@ public final class ReplicaManager {
                 .setChunkIndex(command.getChunkIndex())
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
-        if (replica != null) {
-            UnsealedReplica stored = replica.getStored();
-            result.setIsPresent(true)
-                    .setIsContinuous(replica.isContinuous())
-                    .setDurable(stored.getDurable())
-                    .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion());
+        if (replica == null) {
+            return result.setIsOffline(volumes.hasOfflineDisk()).build();
         }
-        return result.build();
+        UnsealedReplica stored = replica.getStored();
+        ReplicaDamage damage = stored.getDamage();
+        if (damage != null) {
+            result.setDamage(damage);
+        }
+        return result.setIsPresent(true)
+                .setIsContinuous(replica.isContinuous())
+                .setDurable(stored.getDurable())
+                .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion())
+                .setIsOffline(replica.mayBeOffline)
+                .build();
     }
 
     /** A sealed replica holds every committed packet of its extent, as a continuous one does. */
@@ -272,20 +287,11 @@ public final class ReplicaManager {
                 });
     }
 
-    /** An unreadable replica is dropped, because its length is unknown. Its file stays until the next start. */
+    /** A verification fails only for lack of a resource. The next fence then repeats it. */
     private CompletableFuture<Void> verifyOpenReplica(OpenReplica replica) {
         UnsealedReplica stored = replica.getStored();
-        replica.isVerified = true;
-        return stored.verifyPackets().exceptionally(error -> {
-            IOException cause = DiskTasks.unwrapIoException(error);
-            recordError(stored, cause);
-            if (cause instanceof ResourceLimitException) {
-                replica.isVerified = false;
-            } else {
-                table.removeReplica(stored.getChunkId());
-            }
-            return null;
-        });
+        replica.isVerified = false;
+        return recordAnyError(stored, stored.verifyPackets().thenRun(() -> replica.isVerified = true));
     }
 
     private CompletableFuture<Void> sealOrMarkStale(OpenReplica replica, SealReplica command) {

@@ -81,7 +81,9 @@ public final class ReplicaTable {
             report.setState(open.isStale ? ReplicaState.STALE : ReplicaState.UNSEALED)
                     .setVersion(open.getStored().getVersion())
                     .setPipelineId(open.getStored().getHeader().pipelineId())
-                    .setDurable(open.getStored().getDurable());
+                    .setDurable(open.getStored().getDurable())
+                    .setHasWriterVersion(!open.getStored().getHeader().isFenced())
+                    .setIsDamaged(open.getStored().getDamage() != null);
         } else if (sealed != null) {
             report.setState(sealed.isCorrupt() ? ReplicaState.CORRUPT : ReplicaState.SEALED)
                     .setVersion(sealed.getVersion());

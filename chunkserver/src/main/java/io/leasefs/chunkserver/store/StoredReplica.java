@@ -15,7 +15,7 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
     long getVersion();
 
     /**
-     * Returns the offsets that {@link #readPackets} serves, and verifies any stored index. Blocks.
+     * Returns the gapless offsets that {@link #readPackets} serves, and verifies any stored index. Blocks.
      *
      * @throws DamagedReplicaException if the index is damaged
      */

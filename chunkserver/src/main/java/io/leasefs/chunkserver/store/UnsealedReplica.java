@@ -1,8 +1,10 @@
 package io.leasefs.chunkserver.store;
 
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A gapless prefix of a chunk's packets. Every method that returns a future first stops the appends. */
 public non-sealed interface UnsealedReplica extends StoredReplica {
@@ -12,7 +14,11 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
     /** Returns the prefix that is durable and not known to be damaged. */
     Progress getDurable();
 
-    /** Returns whether a write, a sync or a verification failed. A failed replica is never synced again. */
+    /** Returns what the load or the last verification found after that prefix, or null if all stored bytes are intact. */
+    @Nullable
+    ReplicaDamage getDamage();
+
+    /** Returns whether a write or a sync failed. A failed replica is never synced again. */
     boolean isFailed();
 
     /**
@@ -24,7 +30,7 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
     /** Refuses further appends. Completes, never exceptionally, once the queued ones are durable or have failed. */
     CompletableFuture<Void> stopAppends();
 
-    /** Reads the packets back. If one is damaged, the replica fails and its durable prefix ends before that packet. */
+    /** Reads the packets back. If one is damaged, the durable prefix ends before it, and later intact ones stay readable. */
     CompletableFuture<Void> verifyPackets();
 
     /** Durably takes {@code version}. Fails for a failed replica. */

@@ -171,7 +171,7 @@ final class CopyJob implements ReadListener, AppendListener {
         CopySource source = command.getSources(sourceIndex);
         ReadRequest.Builder request = ReadRequest.newBuilder()
                 .setFileId(command.getFileId())
-                .setChunkIndex(command.getChunkIndex())
+                .setChunkIndex(source.hasChunkIndex() ? source.getChunkIndex() : command.getChunkIndex())
                 .setPipelineId(command.getPipelineId())
                 .setVersion(source.getVersion())
                 .setGrant(copier.grants.signCopyGrant(command.getFileId()))

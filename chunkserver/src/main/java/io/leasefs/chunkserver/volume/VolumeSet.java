@@ -95,6 +95,11 @@ public final class VolumeSet {
         return durableCount >= Math.min(workingCount, TERM_COPY_COUNT);
     }
 
+    /** Returns whether a configured disk is out of service. It may return with replicas that the server now lacks. */
+    public boolean hasOfflineDisk() {
+        return volumes.stream().anyMatch(Volume::isFailed);
+    }
+
     /** Picks, in rotation, a healthy volume that has {@code requiredBytes} available. It charges nothing. */
     public Volume selectVolume(long requiredBytes) throws LeaseFsException {
         for (int attempt = 0; attempt < volumes.size(); attempt++) {

@@ -11,6 +11,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.PartialReplica;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -135,12 +136,14 @@ final class BlockFetch implements ClientLoop.Operation {
                 code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
     }
 
+    private record Source(ServerEndpoint server, int chunkIndex, long version) {}
+
     /** One pass over the replicas of one extent. */
     private final class Round {
         private final Extent extent;
         private final long offset = block.getEndOffset();
         private final long limitOffset;
-        private final List<ServerEndpoint> servers;
+        private final List<Source> sources = new ArrayList<>();
         private int requestCount;
         private int failureCount;
         private int mismatchCount;
@@ -148,7 +151,7 @@ final class BlockFetch implements ClientLoop.Operation {
         Round(Extent extent) {
             this.extent = extent;
             this.limitOffset = Math.min(endOffset, extent.endOffset());
-            this.servers = new ArrayList<>(extent.servers());
+            List<ServerEndpoint> servers = new ArrayList<>(extent.servers());
             servers.removeIf(server -> server.getAddress().isEmpty());
             // One reader stays with one replica per chunk, and different readers spread over the replicas.
             Collections.rotate(servers, reader.getReplicaRotation() + extent.chunkIndex());
@@ -156,34 +159,42 @@ final class BlockFetch implements ClientLoop.Operation {
             servers.forEach(server ->
                     scores.put(server.getStorageId(), group.getSuspects().getScore(List.of(server))));
             servers.sort(Comparator.comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L)));
+            servers.forEach(server -> sources.add(new Source(server, extent.chunkIndex(), extent.version())));
+            for (PartialReplica replica : extent.partialReplicas()) {
+                if (replica.getExtent().getStartOffset() <= offset
+                        && offset < replica.getExtent().getEndOffset()) {
+                    sources.add(new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion()));
+                }
+            }
         }
 
         void readNextReplica() {
             if (timer != null) {
                 timer.cancel();
             }
-            if (requestCount == servers.size()) {
+            if (requestCount == sources.size()) {
                 relocateExtent();
                 return;
             }
-            ServerEndpoint server = servers.get(requestCount++);
-            sendRead(server);
+            Source source = sources.get(requestCount++);
+            sendRead(source);
             timer = loop.schedule(group.getHedgeTimeout().getTimeoutNanos(requestCount - 1), () -> {
-                group.getSuspects().recordDelay(List.of(server));
+                group.getSuspects().recordDelay(List.of(source.server()));
                 // If all replicas are merely slow, another round would only add to their load.
-                if (requestCount < servers.size() || failureCount > 0) {
+                if (requestCount < sources.size() || failureCount > 0) {
                     readNextReplica();
                 }
             });
         }
 
-        private void sendRead(ServerEndpoint server) {
+        private void sendRead(Source source) {
+            ServerEndpoint server = source.server();
             long startNanos = loop.getNanoTime();
             ReadRequest.Builder request = ReadRequest.newBuilder()
                     .setFileId(reader.getFileId())
-                    .setChunkIndex(extent.chunkIndex())
+                    .setChunkIndex(source.chunkIndex())
                     .setPipelineId(extent.pipelineId())
-                    .setVersion(extent.version())
+                    .setVersion(source.version())
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
                     .setGrant(reader.getLayout().getGrant())
@@ -202,19 +213,20 @@ final class BlockFetch implements ClientLoop.Operation {
 
                 @Override
                 public void onFailure(Failure failure) {
-                    handleFailure(server, failure);
+                    handleFailure(source, failure);
                 }
             });
         }
 
-        private void handleFailure(ServerEndpoint server, Failure failure) {
+        private void handleFailure(Source source, Failure failure) {
+            ServerEndpoint server = source.server();
             if (failure.getCode() == ErrorCode.CHECKSUM_MISMATCH) {
                 mismatchCount++;
                 group.getMetadata()
                         .callLeader(MetadataRequest.newBuilder()
                                 .setReportBadReplica(ReportBadReplica.newBuilder()
                                         .setFileId(reader.getFileId())
-                                        .setChunkIndex(extent.chunkIndex())
+                                        .setChunkIndex(source.chunkIndex())
                                         .setStorageId(server.getStorageId())));
             } else if (failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE
                     && failure.getCode() != ErrorCode.GRANT_EXPIRED) {
@@ -231,9 +243,9 @@ final class BlockFetch implements ClientLoop.Operation {
         private void relocateExtent() {
             // With fewer locations than replicas, an intact one may be on a server that has not reported yet.
             if (mismatchCount > 0
-                    && mismatchCount == servers.size()
+                    && mismatchCount == sources.size()
                     && ++corruptRoundCount >= MAX_CORRUPT_ROUND_COUNT
-                    && servers.size() >= Protocols.REPLICA_COUNT) {
+                    && sources.size() >= Protocols.REPLICA_COUNT) {
                 fail(createError(ErrorCode.CHECKSUM_MISMATCH));
                 return;
             }

@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.protocol.wire.PartialReplica;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.List;
 
@@ -8,9 +9,16 @@ import java.util.List;
  *
  * @param pipelineId identifies the replicas of an open chunk, and is 0 for a sealed one
  * @param version identifies the replicas of a sealed chunk
+ * @param partialReplicas further replicas that hold some of the bytes of a sealed chunk
  */
 public record Extent(
-        int chunkIndex, long startOffset, long endOffset, long pipelineId, long version, List<ServerEndpoint> servers) {
+        int chunkIndex,
+        long startOffset,
+        long endOffset,
+        long pipelineId,
+        long version,
+        List<ServerEndpoint> servers,
+        List<PartialReplica> partialReplicas) {
 
     boolean containsOffset(long offset) {
         return startOffset <= offset && offset < endOffset;

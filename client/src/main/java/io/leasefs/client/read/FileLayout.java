@@ -58,7 +58,8 @@ final class FileLayout {
                                 endOffset,
                                 0,
                                 chunk.getVersion(),
-                                chunk.getLocationsList()));
+                                chunk.getLocationsList(),
+                                chunk.getPartialReplicasList()));
             }
         }
         openExtents

@@ -96,7 +96,8 @@ final class OpenChunkWatch {
                         endOffset,
                         chunk.getPipelineId(),
                         0,
-                        chunk.getMembersList())
+                        chunk.getMembersList(),
+                        List.of())
                 : null;
     }
 

@@ -1,35 +1,103 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What the pipeline members of one open chunk have answered to a fence.
  *
- * @param answers at most one per member, absent replicas included
- * @param isComplete whether every member has answered or is destroyed; a timeout never makes it true
+ * @param answers at most one per member, absent and damaged replicas included
+ * @param isComplete whether every member has answered or is destroyed; a timeout or an offline disk never makes it true
  */
 record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete) {
-    private static final Comparator<FenceResult> SHORTEST_FIRST = Comparator.comparing(
-            FenceResult::getDurable,
-            Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint));
+    private static final Comparator<Progress> SHORTEST_FIRST =
+            Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
+
+    boolean hasReplica() {
+        return streamReplicas().findAny().isPresent();
+    }
 
     /**
-     * Returns the answer whose replica holds every committed packet, if the answers prove that of any.
+     * Returns the packets to keep. They include every committed packet if {@link #isEndProven}.
      *
-     * <p>A commit needs all three members, so each continuous replica holds all of them, and the shortest adds the
-     * fewest uncommitted ones. A restarted server may have an old disk, so without a continuous answer only the
-     * longest of all remaining replicas qualifies. An absent replica never shows that the chunk is empty.
+     * <p>A commit needs all three members, so each continuous replica holds all committed packets, and the shortest adds
+     * the fewest uncommitted ones. Any other replica may be rolled back or damaged, so without a continuous answer the
+     * result is the longest prefix that the intact packets of all replicas form together.
      */
-    Optional<FenceResult> selectAnswer() {
-        List<FenceResult> presentAnswers =
-                answers.stream().filter(FenceResult::getIsPresent).toList();
-        return presentAnswers.stream()
+    Progress selectExtent() {
+        return streamReplicas()
                 .filter(FenceResult::getIsContinuous)
+                .map(FenceResult::getDurable)
                 .min(SHORTEST_FIRST)
-                .or(() -> isComplete ? presentAnswers.stream().max(SHORTEST_FIRST) : Optional.empty());
+                .orElseGet(this::mergeExtents);
+    }
+
+    /**
+     * Returns whether no packet after {@link #selectExtent} can have been committed. An absent replica never shows that,
+     * and a damaged one only if its last stored packet is intact and within the extent.
+     *
+     * <p>A power loss can tear the same unacknowledged write on every member. If all three replicas are present, a tail
+     * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three.
+     */
+    boolean isEndProven() {
+        if (streamReplicas().anyMatch(FenceResult::getIsContinuous)) {
+            return true;
+        }
+        long endOffset = mergeExtents().getEndOffset();
+        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT;
+        return isComplete
+                && streamReplicas()
+                        .map(FenceResult::getDamage)
+                        .filter(damage -> damage.getLaterExtentsList().stream()
+                                .allMatch(extent -> extent.getEndOffset() <= endOffset))
+                        .map(ReplicaDamage::getTail)
+                        .anyMatch(tail -> tail == ReplicaDamage.Tail.INTACT
+                                || (tail == ReplicaDamage.Tail.POSSIBLY_TORN && acceptsTornTail));
+    }
+
+    /** Returns the end of the prefix that all three members hold at the recovery's version, or 0. */
+    long findFullyReplicatedEnd() {
+        LongSummaryStatistics endOffsets = streamReplicas()
+                .filter(FenceResult::getIsVersionDurable)
+                .mapToLong(answer -> answer.getDurable().getEndOffset())
+                .summaryStatistics();
+        return endOffsets.getCount() == Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
+    }
+
+    /** Returns the greatest flush point in any intact packet, also beyond {@link #selectExtent}. */
+    long findMaxFlushPoint() {
+        return streamReplicas()
+                .flatMap(answer -> Stream.concat(
+                        Stream.of(answer.getDurable()), answer.getDamage().getLaterExtentsList().stream()))
+                .mapToLong(Progress::getFlushPoint)
+                .max()
+                .orElse(0);
+    }
+
+    private Progress mergeExtents() {
+        Optional<Progress> longestPrefix =
+                streamReplicas().map(FenceResult::getDurable).max(SHORTEST_FIRST);
+        Progress.Builder merged = longestPrefix.orElse(Progress.getDefaultInstance()).toBuilder();
+        streamReplicas()
+                .flatMap(answer -> answer.getDamage().getLaterExtentsList().stream())
+                .sorted(Comparator.comparingLong(Progress::getStartOffset))
+                .forEachOrdered(extent -> {
+                    if (extent.getStartOffset() <= merged.getEndOffset()) {
+                        merged.setEndOffset(Math.max(merged.getEndOffset(), extent.getEndOffset()))
+                                .setFlushPoint(Math.max(merged.getFlushPoint(), extent.getFlushPoint()));
+                    }
+                });
+        return merged.build();
+    }
+
+    private Stream<FenceResult> streamReplicas() {
+        return answers.stream().filter(FenceResult::getIsPresent);
     }
 }

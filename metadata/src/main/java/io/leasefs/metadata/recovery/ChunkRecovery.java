@@ -59,7 +59,7 @@ final class ChunkRecovery {
                 member.reset();
             }
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
-            if ((member.answer != null && !member.lacksVersion())
+            if ((member.hasAnswered() && !member.lacksVersion())
                     || stream == null
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
@@ -86,7 +86,7 @@ final class ChunkRecovery {
     void dropAnswer(ReportStream stream) {
         finishedCopies.removeIf(copy -> copy.stream() == stream);
         for (Member member : members) {
-            if (member.stream == stream && member.answer != null && member.answer.getIsPresent()) {
+            if (member.stream == stream && member.hasReplica()) {
                 member.reset();
             }
         }
@@ -114,12 +114,12 @@ final class ChunkRecovery {
 
     /**
      * Returns the names of the members that have not answered and are not destroyed. A member is destroyed if the log
-     * does not know it and it is not connected. A dead member may return with its disk, so it is awaited.
+     * does not know it and it is not connected. A dead member or an offline disk may return, so it is awaited.
      */
     List<String> listAwaitedServers() {
         List<String> names = new ArrayList<>();
         for (Member member : members) {
-            if (member.answer == null) {
+            if (!member.hasAnswered()) {
                 ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
                 ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
                 if (record != null) {
@@ -153,31 +153,35 @@ final class ChunkRecovery {
         return holders;
     }
 
-    /** Tries to copy the selected replica to one more server. After a failure the members are fenced again. */
+    /**
+     * Tries to copy the selected extent to one more server. If no replica holds all of it, the copy merges the intact packets
+     * of the damaged ones. After a failure the members are fenced again.
+     */
     void startCopy(ChunkSeal seal, CopyScheduler copies, Runnable onCopyEnd) {
-        FenceResult selectedAnswer = getEvidence().selectAnswer().orElseThrow();
+        Progress extent = getEvidence().selectExtent();
         Member bestSource = members.stream()
-                .filter(member -> member.holdsExtent(selectedAnswer.getDurable()))
+                .filter(member -> member.holdsExtent(extent))
                 .min(Comparator.comparing(Member::lacksVersion))
-                .orElseThrow();
+                .orElse(null);
         List<CopyRequest.Source> sources = new ArrayList<>();
-        List<ServerState> excludedServers = new ArrayList<>();
+        List<ServerState> excludedServers = new ArrayList<>(listHoldersOfOtherData());
         for (Member member : members) {
             ServerState server = scope.directory().findServer(member.storageId);
-            if (server == null || member.isReplaceable(seal, bestSource)) {
+            if (server == null) {
                 continue;
             }
-            excludedServers.add(server);
-            if (member.holdsExtent(selectedAnswer.getDurable()) && server.isResponsive()) {
-                sources.add(new CopyRequest.Source(server, version));
+            if (!member.isReplaceable(seal, bestSource)) {
+                excludedServers.add(server);
+            }
+            if (server.isResponsive() && (bestSource == null ? member.hasReplica() : member.holdsExtent(extent))) {
+                sources.add(new CopyRequest.Source(server, chunkId.chunkIndex(), version));
             }
         }
-        excludedServers.addAll(listHoldersOfOtherData());
         CopyReplica command = CopyReplica.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
                 .setVersion(version)
-                .setExtent(selectedAnswer.getDurable())
+                .setExtent(extent)
                 .setPipelineId(pipelineId)
                 .build();
         copies.tryStartCopy(
@@ -226,6 +230,15 @@ final class ChunkRecovery {
             this.storageId = storageId;
         }
 
+        /** Returns whether the member's answer is final. One from a server whose disk is offline is not. */
+        boolean hasAnswered() {
+            return answer != null && !answer.getIsOffline();
+        }
+
+        boolean hasReplica() {
+            return answer != null && answer.getIsPresent();
+        }
+
         /** Returns whether the member answered with a replica that will be stale, for lack of the new version. */
         boolean lacksVersion() {
             return answer != null && answer.getIsPresent() && !answer.getIsVersionDurable();
@@ -235,7 +248,7 @@ final class ChunkRecovery {
          * Returns whether a copy may replace this member's replica: it is fenced, and too short or stale for {@code seal}.
          * With three servers there is no other target.
          */
-        boolean isReplaceable(ChunkSeal seal, Member bestSource) {
+        boolean isReplaceable(ChunkSeal seal, @Nullable Member bestSource) {
             return answer != null
                     && !answer.getIsContinuous()
                     && (!coversSeal(answer.getDurable(), seal) || (lacksVersion() && !equals(bestSource)));

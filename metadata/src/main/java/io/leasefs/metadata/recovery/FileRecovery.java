@@ -2,11 +2,13 @@ package io.leasefs.metadata.recovery;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
@@ -17,6 +19,7 @@ import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -119,23 +122,33 @@ final class FileRecovery {
     private List<ChunkEvidence> listEvidence() {
         return chunksByIndex.values().stream()
                 .map(ChunkRecovery::getEvidence)
-                .filter(chunk -> !(isRestored
-                        && chunk.isComplete()
-                        && chunk.selectAnswer().isEmpty()))
+                .filter(chunk -> !(isRestored && chunk.isComplete() && !chunk.hasReplica()))
                 .toList();
     }
 
-    /** Returns why the recovery of the file at {@code path} waits, or null if it is making progress. */
-    @Nullable
+    /** Returns what {@link #acceptLoss} would keep of the file at {@code path}. The recovery must be waiting. */
+    StuckRecovery previewDataLoss(String path) {
+        List<ChunkEvidence> evidence = listEvidence();
+        var closeFile = (CloseFile)
+                RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, true);
+        return StuckRecovery.newBuilder()
+                .setFileId(file.id())
+                .setPath(path)
+                .setAvailableLength(closeFile.length())
+                .setKnownFlushPoint(evidence.stream()
+                        .mapToLong(ChunkEvidence::findMaxFlushPoint)
+                        .reduce(file.flushPoint(), Math::max))
+                .setCause(describeWait(path).getCause())
+                .build();
+    }
+
+    /** Returns why the recovery of the file at {@code path} waits. It must be waiting. */
     Alert describeWait(String path) {
-        if (decision == null || !isWaiting()) {
-            return null;
-        }
         // An operator may paste the command into a shell.
         String argument = path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
         String acceptLoss =
                 "`leasefs admin accept-data-loss " + argument + "` closes the file with the available bytes.";
-        return switch (decision) {
+        return switch (requireNonNull(decision)) {
             case AwaitMembers(int chunkIndex) ->
                 createAlert(
                         "recovery_waits_for_servers",
@@ -144,12 +157,18 @@ final class FileRecovery {
                                         path,
                                         joinNames(chunksByIndex.get(chunkIndex).listAwaitedServers()),
                                         chunkIndex),
-                        "Restore those servers. If one's disks are destroyed, run `leasefs admin remove-server NAME`. "
+                        "Restore those servers and their offline disks. If a server is destroyed, run `leasefs admin remove-server NAME`; if a disk is, replace it. "
                                 + acceptLoss);
             case ReplicasLost(int chunkIndex) ->
                 createAlert(
                         "recovery_data_missing",
                         "No pipeline member has a replica of open chunk %d of %s.".formatted(chunkIndex, path),
+                        "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
+            case EndUnproven(int chunkIndex, long intactEndOffset) ->
+                createAlert(
+                        "recovery_data_missing",
+                        "Every remaining replica of open chunk %d of %s is damaged, and flushed bytes may follow offset %d."
+                                .formatted(chunkIndex, path, intactEndOffset),
                         "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
             case BytesMissing(long coveredLength, long flushPoint) ->
                 createAlert(

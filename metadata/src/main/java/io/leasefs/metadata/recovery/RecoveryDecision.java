@@ -1,11 +1,9 @@
 package io.leasefs.metadata.recovery;
 
 import io.leasefs.protocol.wire.ChunkSeal;
-import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** What the fence answers of one file allow. A pure function of those answers and the logged state. */
 sealed interface RecoveryDecision {
@@ -14,6 +12,9 @@ sealed interface RecoveryDecision {
 
     /** Every member of the chunk has answered or is destroyed, and none has a replica. */
     record ReplicasLost(int chunkIndex) implements RecoveryDecision {}
+
+    /** Every remaining replica of the chunk is damaged, and packets after {@code intactEndOffset} may have been committed. */
+    record EndUnproven(int chunkIndex, long intactEndOffset) implements RecoveryDecision {}
 
     /** The extents are contiguous up to {@code coveredLength} only, which is below a known flush point. */
     record BytesMissing(long coveredLength, long flushPoint) implements RecoveryDecision {}
@@ -32,33 +33,60 @@ sealed interface RecoveryDecision {
         List<Progress> extents = new ArrayList<>();
         long length = loggedFlushPoint;
         for (ChunkEvidence chunk : chunks) {
-            Optional<FenceResult> answer =
-                    (acceptsLoss ? new ChunkEvidence(chunk.chunkIndex(), chunk.answers(), true) : chunk).selectAnswer();
-            if (answer.isEmpty() && !acceptsLoss) {
-                return chunk.isComplete() ? new ReplicasLost(chunk.chunkIndex()) : new AwaitMembers(chunk.chunkIndex());
+            Progress extent = chunk.selectExtent();
+            if (!acceptsLoss && !chunk.isEndProven()) {
+                if (!chunk.isComplete()) {
+                    return new AwaitMembers(chunk.chunkIndex());
+                }
+                return chunk.hasReplica()
+                        ? new EndUnproven(chunk.chunkIndex(), extent.getEndOffset())
+                        : new ReplicasLost(chunk.chunkIndex());
             }
-            Progress extent = answer.map(FenceResult::getDurable).orElse(Progress.getDefaultInstance());
             extents.add(extent);
             length = Math.max(length, extent.getFlushPoint());
         }
-
-        List<ChunkSeal> seals = new ArrayList<>();
         long coveredLength = sealedLength;
-        for (int index = 0; index < chunks.size(); index++) {
-            Progress extent = extents.get(index);
-            long endOffset = Math.min(extent.getEndOffset(), length);
-            if (extent.getStartOffset() <= coveredLength && coveredLength < endOffset) {
-                seals.add(ChunkSeal.newBuilder()
-                        .setChunkIndex(chunks.get(index).chunkIndex())
-                        .setStartOffset(coveredLength)
-                        .setEndOffset(endOffset)
-                        .build());
-                coveredLength = endOffset;
+        for (Progress extent : extents) {
+            if (extent.getStartOffset() <= coveredLength) {
+                coveredLength = Math.max(coveredLength, extent.getEndOffset());
             }
         }
         if (coveredLength < length && !acceptsLoss) {
             return new BytesMissing(coveredLength, length);
         }
-        return new CloseFile(Math.min(length, coveredLength), seals);
+        length = Math.min(length, coveredLength);
+        return new CloseFile(length, assignExtents(sealedLength, length, chunks, extents));
+    }
+
+    /**
+     * Divides {@code [sealedLength, length)} among overlapping chunks. Only a head knew which copy of a byte was committed,
+     * so repair keeps all copies until the chosen one has three replicas. It relies on the order of preference: a byte
+     * goes to the last chunk that holds it, unless all three members of an earlier one are known to hold it.
+     */
+    private static List<ChunkSeal> assignExtents(
+            long sealedLength, long length, List<ChunkEvidence> chunks, List<Progress> extents) {
+        List<ChunkSeal> seals = new ArrayList<>();
+        long endOffset = length;
+        for (int index = chunks.size() - 1; index >= 0; index--) {
+            Progress extent = extents.get(index);
+            if (extent.getEndOffset() < endOffset) {
+                continue;
+            }
+            long startOffset = Math.max(sealedLength, extent.getStartOffset());
+            for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
+                if (extents.get(earlierIndex).getStartOffset() <= startOffset) {
+                    startOffset = Math.max(startOffset, chunks.get(earlierIndex).findFullyReplicatedEnd());
+                }
+            }
+            if (startOffset < endOffset) {
+                seals.addFirst(ChunkSeal.newBuilder()
+                        .setChunkIndex(chunks.get(index).chunkIndex())
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset)
+                        .build());
+                endOffset = startOffset;
+            }
+        }
+        return seals;
     }
 }

@@ -11,13 +11,15 @@ import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.metadata.work.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RecoveryPage;
+import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.PrimitiveIterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class RecoveryManager {
     private static final int MAX_FILES_PER_STEP = 256;
     private static final int MAX_POLLED_FILES_PER_TICK = 2048;
     private static final int MAX_ALERT_COUNT = 20;
+    private static final int MAX_PAGE_BYTES = 128 << 10;
 
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
@@ -123,6 +126,23 @@ public final class RecoveryManager {
         readyFileIds.addItem(file.id());
     }
 
+    public RecoveryPage listStuckRecoveries(long afterFileId) {
+        PrimitiveIterator.OfLong fileIds = recoveries
+                .keySet()
+                .longStream()
+                .filter(fileId -> fileId > afterFileId && recoveries.get(fileId).isWaiting())
+                .sorted()
+                .iterator();
+        RecoveryPage.Builder page = RecoveryPage.newBuilder();
+        for (int pageBytes = 0; fileIds.hasNext() && pageBytes < MAX_PAGE_BYTES; ) {
+            long fileId = fileIds.nextLong();
+            StuckRecovery recovery = recoveries.get(fileId).previewDataLoss(describeFile(fileId));
+            page.addRecoveries(recovery);
+            pageBytes += recovery.getSerializedSize();
+        }
+        return page.setHasMore(fileIds.hasNext()).build();
+    }
+
     public void describeRecoveries(ClusterStatus.Builder status) {
         status.getStorageBuilder()
                 .setRecoveringFileCount(recoveries.size())
@@ -130,17 +150,15 @@ public final class RecoveryManager {
                 .setStuckRecoveryCount(recoveries.values().stream()
                         .filter(FileRecovery::isWaiting)
                         .count());
-        Namespace namespace = scope.state().getNamespace();
         recoveries.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().isWaiting())
                 .limit(MAX_ALERT_COUNT)
-                .forEach(entry -> {
-                    Alert alert = entry.getValue()
-                            .describeWait(namespace.describeInode(namespace.getInode(entry.getLongKey())));
-                    if (alert != null) {
-                        status.addAlerts(alert);
-                    }
-                });
+                .forEach(entry -> status.addAlerts(entry.getValue().describeWait(describeFile(entry.getLongKey()))));
+    }
+
+    private String describeFile(long fileId) {
+        Namespace namespace = scope.state().getNamespace();
+        return namespace.describeInode(namespace.getInode(fileId));
     }
 
     private void advanceRecovery(long fileId) {

@@ -3,6 +3,7 @@ package io.leasefs.metadata.repair;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.report.ChunkReplicas;
@@ -33,6 +34,7 @@ final class ChunkReconciler {
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
     private final PendingDeletes deletes;
+    private final SourceRetention retention;
     private final CopyPlanner copyPlanner;
     private final Rebalancer rebalancer;
     private final UnknownReplicas unknown;
@@ -49,6 +51,7 @@ final class ChunkReconciler {
         this.isViewComplete = isViewComplete;
         this.queue = queue;
         this.deletes = deletes;
+        this.retention = new SourceRetention(scope, deletes);
         this.copyPlanner = copyPlanner;
         this.rebalancer = rebalancer;
         this.unknown = unknown;
@@ -134,7 +137,7 @@ final class ChunkReconciler {
 
     private void sealReplicas(ChunkId chunkId, SealedChunkState chunk) {
         for (TrackedReplica replica : chunk.unsealedReplicas) {
-            if (replica.stream().isResponsive()) {
+            if (replica.stream().isResponsive() && retention.maySeal(chunk, replica)) {
                 SealReplica.Builder seal = SealReplica.newBuilder()
                         .setFileId(chunkId.fileId())
                         .setChunkIndex(chunkId.chunkIndex())
@@ -153,15 +156,11 @@ final class ChunkReconciler {
                 && chunk.currentHolders.size() <= chunk.requiredCount) {
             return;
         }
-        List<ServerState> confirmedHolders = new ArrayList<>();
+        List<ServerState> confirmedHolders = new ArrayList<>(retention.listConfirmedHolders(chunkId, chunk));
         List<ReportStream> excessHolders = new ArrayList<>(chunk.drainingHolders);
-        for (ReportStream holder : chunk.currentHolders) {
-            if (deletes.isPending(holder.getStorageId(), chunkId)) {
-                excessHolders.add(holder);
-            } else if (scope.isLive(holder)) {
-                confirmedHolders.add(holder.getServer());
-            }
-        }
+        chunk.currentHolders.stream()
+                .filter(holder -> deletes.isPending(holder.getStorageId(), chunkId))
+                .forEach(excessHolders::add);
         if (confirmedHolders.size() < chunk.requiredCount) {
             return;
         }
@@ -171,9 +170,12 @@ final class ChunkReconciler {
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
         }
-        chunk.invalidReplicas.forEach(replica -> excessHolders.add(replica.stream()));
         // A server that cannot store the seal, as on a full disk, would otherwise be sent it forever.
-        chunk.unsealedReplicas.forEach(replica -> excessHolders.add(replica.stream()));
+        for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
+            if (retention.mayDelete(chunk, replica)) {
+                excessHolders.add(replica.stream());
+            }
+        }
         excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
     }
 }

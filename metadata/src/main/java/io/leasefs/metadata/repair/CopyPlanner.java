@@ -23,6 +23,7 @@ final class CopyPlanner {
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
     private final PendingDeletes deletes;
+    private final SourceRetention retention;
     private final CopyScheduler copies;
     private final Runnable onCopyEnd;
 
@@ -37,6 +38,7 @@ final class CopyPlanner {
         this.isViewComplete = isViewComplete;
         this.queue = queue;
         this.deletes = deletes;
+        this.retention = new SourceRetention(scope, deletes);
         this.copies = copies;
         this.onCopyEnd = onCopyEnd;
     }
@@ -54,10 +56,14 @@ final class CopyPlanner {
         RepairQueue.Entry entry = queue.findEntry(chunkId);
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
         int drainingCount = chunk.drainingHolders.size();
-        for (ReportStream holder : chunk.expectedHolders) {
+        for (TrackedReplica replica : chunk.expectedReplicas) {
+            ReportStream holder = replica.stream();
             if (holder.getServer().isDecommissioned()) {
                 drainingCount++;
-            } else if (entry == null || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS || !holder.isResponsive()) {
+            } else if (entry == null
+                    || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS
+                    || !holder.isResponsive()
+                    || !retention.maySeal(chunk, replica)) {
                 holders.add(holder);
             }
         }
@@ -85,7 +91,7 @@ final class CopyPlanner {
         var chunk = new SealedChunkState(
                 file, chunkId.chunkIndex(), scope.replicas().getReplicas(chunkId));
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
-        holders.addAll(chunk.expectedHolders);
+        chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
         holders.addAll(chunk.drainingHolders);
         if (!holders.removeIf(holder -> !holder.isResponsive())
                 || holders.size() != 1
@@ -114,32 +120,33 @@ final class CopyPlanner {
     private void startCopy(ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
         List<Source> currentSources = Stream.concat(chunk.currentHolders.stream(), chunk.drainingHolders.stream())
                 .filter(ReportStream::isResponsive)
-                .map(holder -> new Source(holder.getServer(), chunk.version))
+                .map(holder -> new Source(holder.getServer(), chunkId.chunkIndex(), chunk.version))
                 .toList();
-        List<TrackedReplica> readableReplicas = chunk.invalidReplicas.stream()
-                .filter(replica -> replica.hasData() && replica.stream().isResponsive())
-                .toList();
-        List<Source> invalidSources = readableReplicas.stream()
-                .map(replica -> new Source(replica.stream().getServer(), replica.getVersion()))
-                .limit(2 * Protocols.REPLICA_COUNT)
+        List<TrackedReplica> partialReplicas =
+                PartialReplicas.listSources(scope.replicas(), chunk.file, chunkId.chunkIndex()).stream()
+                        .filter(replica -> replica.stream().isResponsive())
+                        .toList();
+        List<Source> partialSources = partialReplicas.stream()
+                .map(replica -> new Source(
+                        replica.stream().getServer(), replica.report().getChunkIndex(), replica.getVersion()))
                 .toList();
         boolean isRebuild = currentSources.isEmpty();
-        if (isRebuild && !chunk.isCoveredBy(readableReplicas)) {
+        if (isRebuild && PartialReplicas.findCoveredEnd(partialReplicas, chunk.startOffset) < chunk.endOffset) {
             return;
         }
         List<ServerState> excludedServers = new ArrayList<>();
         chunk.unknownReplicas.forEach(
                 replica -> excludedServers.add(replica.stream().getServer()));
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
-            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId) || !retention.mayReplace(chunk, replica)) {
                 excludedServers.add(replica.stream().getServer());
             }
         }
         copies.tryStartCopy(
                 new CopyRequest(
                         chunk.createCopyCommand(chunkId),
-                        isRebuild ? invalidSources : currentSources,
-                        isRebuild ? List.of() : invalidSources,
+                        isRebuild ? partialSources : currentSources,
+                        isRebuild ? List.of() : partialSources,
                         holders.stream().map(ReportStream::getServer).toList(),
                         excludedServers),
                 attempts,

@@ -20,6 +20,6 @@ public record CopyRequest(
         List<ServerState> holders,
         List<ServerState> excludedServers) {
 
-    /** A replica to read from, with the version that its server reported. */
-    public record Source(ServerState server, long version) {}
+    /** A replica to read from, with the version that its server reported. It may belong to an overlapping chunk. */
+    public record Source(ServerState server, int chunkIndex, long version) {}
 }

@@ -111,6 +111,7 @@ public final class CopyScheduler {
         for (Source source : Iterables.concat(sources, request.fallbackSources())) {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
+                    .setChunkIndex(source.chunkIndex())
                     .setVersion(source.version()));
         }
         if (!scope.commands().addCommand(target.getStream(), message -> message.addCopies(command))) {

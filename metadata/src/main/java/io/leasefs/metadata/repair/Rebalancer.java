@@ -199,7 +199,7 @@ final class Rebalancer {
         // Repair may occupy the servers now, but the chunk is movable.
         lastActivePassCount = cursor.getPassCount();
         List<Source> sources = holders.stream()
-                .map(holder -> new Source(holder, chunk.version))
+                .map(holder -> new Source(holder, chunkId.chunkIndex(), chunk.version))
                 .toList();
         var request = new CopyRequest(
                 chunk.createCopyCommand(chunkId),

@@ -97,7 +97,12 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     }
 
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
-        deletes.handleReport(stream, chunkId, state);
+        // The index tracks the replica of a failed creation attempt as stale, although its server reports it as
+        // unsealed.
+        boolean isStale = state == ReplicaState.UNSEALED
+                && scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
+                        .anyMatch(replica -> replica.stream() == stream && replica.getState() == ReplicaState.STALE);
+        deletes.handleReport(stream, chunkId, isStale ? ReplicaState.STALE : state);
         if (scope.replicas().isFileDeleted(chunkId.fileId())) {
             deletedFiles.addFile(chunkId.fileId());
             if (state == ReplicaState.REMOVED) {

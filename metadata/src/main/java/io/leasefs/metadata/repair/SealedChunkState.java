@@ -12,11 +12,12 @@ import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The reported replicas of one sealed chunk, classified against the log. */
 final class SealedChunkState {
+    final FileInode file;
+
     /** The logged version, or 0 for an empty chunk, which no replica matches. */
     final long version;
 
@@ -34,7 +35,7 @@ final class SealedChunkState {
     final List<TrackedReplica> unsealedReplicas = new ArrayList<>();
 
     /** Replicas on members that have the logged version and are not yet confirmed as current. */
-    final List<ReportStream> expectedHolders = new ArrayList<>();
+    final List<TrackedReplica> expectedReplicas = new ArrayList<>();
 
     /** Stale and corrupt replicas, and sealed replicas of an empty chunk. */
     final List<TrackedReplica> invalidReplicas = new ArrayList<>();
@@ -43,6 +44,7 @@ final class SealedChunkState {
     final List<TrackedReplica> unknownReplicas = new ArrayList<>();
 
     SealedChunkState(FileInode file, int chunkIndex, ChunkReplicas replicas) {
+        this.file = file;
         startOffset = file.extents().getStartOffset(chunkIndex);
         endOffset = file.extents().getEndOffset(chunkIndex);
         boolean isEmpty = startOffset == endOffset;
@@ -68,10 +70,14 @@ final class SealedChunkState {
                 }
                 if (replica.getVersion() == version
                         && replica.stream().getServer().isMember()) {
-                    expectedHolders.add(replica.stream());
+                    expectedReplicas.add(replica);
                 }
             }
         }
+    }
+
+    boolean isCoveredBy(TrackedReplica replica) {
+        return replica.coversExtent(version, startOffset, endOffset);
     }
 
     CopyReplica createCopyCommand(ChunkId chunkId) {
@@ -81,22 +87,5 @@ final class SealedChunkState {
                 .setVersion(version)
                 .setExtent(Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset))
                 .build();
-    }
-
-    /** Returns whether {@code replicas}, which are stale or corrupt, may together hold the whole extent. */
-    boolean isCoveredBy(List<TrackedReplica> replicas) {
-        if (replicas.stream().anyMatch(replica -> replica.getState() == ReplicaState.CORRUPT)) {
-            return true;
-        }
-        long coveredOffset = startOffset;
-        for (Progress extent : replicas.stream()
-                .map(replica -> replica.report().getDurable())
-                .sorted(Comparator.comparingLong(Progress::getStartOffset))
-                .toList()) {
-            if (extent.getStartOffset() <= coveredOffset) {
-                coveredOffset = Math.max(coveredOffset, extent.getEndOffset());
-            }
-        }
-        return coveredOffset >= endOffset;
     }
 }

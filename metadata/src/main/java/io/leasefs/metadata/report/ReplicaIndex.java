@@ -9,9 +9,12 @@ import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ public final class ReplicaIndex {
     private final ServerDirectory directory;
     private final SlotTable slots;
     private final LinkedHashMap<ChunkId, List<TrackedReplica>> trackedReplicas = new LinkedHashMap<>();
+    /** The tracked chunks of which a replica that is not sealed was reported with packets. */
+    private final NavigableSet<ChunkId> chunksWithTrackedData = new TreeSet<>();
+
+    private final SealedPipelines sealedPipelines = new SealedPipelines();
     private int trackedReplicaCount;
 
     public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
@@ -68,6 +75,21 @@ public final class ReplicaIndex {
                         : tracked.stream()
                                 .filter(replica -> !isSuperseded(replica, chunkSlots))
                                 .toList());
+    }
+
+    /** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
+    public Collection<ChunkId> listChunksWithTrackedData(long fileId) {
+        return chunksWithTrackedData.subSet(new ChunkId(fileId, 0), true, new ChunkId(fileId, Integer.MAX_VALUE), true);
+    }
+
+    /** Follows the seal or the deletion of an open chunk. */
+    public void closeChunk(ChunkId chunkId, long pipelineId) {
+        sealedPipelines.addChunk(chunkId, pipelineId);
+        List<TrackedReplica> replicas = trackedReplicas.get(chunkId);
+        if (replicas != null) {
+            replicas.replaceAll(sealedPipelines::classifyReplica);
+        }
+        refreshChunk(chunkId);
     }
 
     /** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
@@ -110,7 +132,7 @@ public final class ReplicaIndex {
     }
 
     /** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
-    public void refreshChunk(ChunkId chunkId) {
+    private void refreshChunk(ChunkId chunkId) {
         if (!trackedReplicas.containsKey(chunkId)) {
             return;
         }
@@ -156,7 +178,11 @@ public final class ReplicaIndex {
         if (trackedReplicaCount >= 2 * MAX_TRACKED_REPLICAS) {
             return false;
         }
-        trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(new TrackedReplica(stream, report));
+        TrackedReplica replica = sealedPipelines.classifyReplica(new TrackedReplica(stream, report));
+        trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(replica);
+        if (!isSealed && replica.hasData()) {
+            chunksWithTrackedData.add(chunkId);
+        }
         trackedReplicaCount++;
         return true;
     }
@@ -211,6 +237,7 @@ public final class ReplicaIndex {
             trackedReplicaCount += replicas.size();
             if (replicas.isEmpty()) {
                 trackedReplicas.remove(chunkId);
+                chunksWithTrackedData.remove(chunkId);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -21,6 +22,25 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
     public boolean hasData() {
         return getState() == ReplicaState.SEALED
                 || getState() == ReplicaState.CORRUPT
+                || report.getIsDamaged()
                 || !report.getDurable().equals(Progress.getDefaultInstance());
+    }
+
+    /** Returns whether the replica was reported unsealed, with {@code version} and with all of a nonempty extent intact. */
+    public boolean coversExtent(long version, long startOffset, long endOffset) {
+        return getState() == ReplicaState.UNSEALED
+                && getVersion() == version
+                && report.getDurable().getStartOffset() <= startOffset
+                && report.getDurable().getEndOffset() >= endOffset;
+    }
+
+    /** Returns the offsets within which the replica may hold intact packets. Only an undamaged one reports them. */
+    public Progress getPossibleExtent() {
+        return getState() == ReplicaState.SEALED || getState() == ReplicaState.CORRUPT || report.getIsDamaged()
+                ? Progress.newBuilder()
+                        .setStartOffset(report.getDurable().getStartOffset())
+                        .setEndOffset(Packets.MAX_FILE_BYTES)
+                        .build()
+                : report.getDurable();
     }
 }

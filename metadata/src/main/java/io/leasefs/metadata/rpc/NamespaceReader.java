@@ -88,7 +88,8 @@ final class NamespaceReader {
                     .setVersion(extents.getVersion(chunkIndex))
                     .setStartOffset(extents.getStartOffset(chunkIndex))
                     .setEndOffset(offset)
-                    .addAllLocations(storage.getLocations(file, chunkIndex)));
+                    .addAllLocations(storage.getLocations(file, chunkIndex))
+                    .addAllPartialReplicas(storage.listPartialReplicas(file, chunkIndex)));
         }
         file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(chunk)));
         return list.build();

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.RepairManager;
@@ -46,6 +47,13 @@ final class AdminCommands {
                     recoveries.acceptDataLoss(
                             scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
                             callback);
+                case ACCEPT_DATA_LOSS_FILE_ID ->
+                    recoveries.acceptDataLoss(getFile(request.getAcceptDataLossFileId()), callback);
+                case LIST_STUCK_RECOVERIES_AFTER_FILE_ID ->
+                    callback.accept(MetadataResponse.newBuilder()
+                            .setRecoveryPage(
+                                    recoveries.listStuckRecoveries(request.getListStuckRecoveriesAfterFileId()))
+                            .build());
                 case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(callback);
                 case DELETE_UNKNOWN_REPLICAS -> {
                     repair.deleteUnknownReplicas();
@@ -76,6 +84,14 @@ final class AdminCommands {
         } catch (LeaseFsException error) {
             callback.accept(Responses.wrapFailure(error.getFailure()));
         }
+    }
+
+    private FileInode getFile(long fileId) throws LeaseFsException {
+        FileInode file = scope.state().getNamespace().findFile(fileId);
+        if (file == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", fileId);
+        }
+        return file;
     }
 
     private void removeServer(String name, Consumer<MetadataResponse> callback) throws LeaseFsException {

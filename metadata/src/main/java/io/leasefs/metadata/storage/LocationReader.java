@@ -1,6 +1,8 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.metadata.repair.PartialReplicas;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportStream;
@@ -9,6 +11,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.FileHealth;
+import io.leasefs.protocol.wire.PartialReplica;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
@@ -27,8 +30,7 @@ final class LocationReader {
         ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
         List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
         for (TrackedReplica replica : chunk.trackedReplicas()) {
-            if ((replica.getState() == ReplicaState.UNSEALED || replica.getState() == ReplicaState.SEALED)
-                    && replica.getVersion() == file.extents().getVersion(chunkIndex)) {
+            if (mayBeCurrent(replica, file, chunkIndex)) {
                 holders.add(replica.stream());
             }
         }
@@ -41,6 +43,18 @@ final class LocationReader {
         return locations;
     }
 
+    List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
+        return PartialReplicas.listSources(replicas, file, chunkIndex).stream()
+                .filter(replica -> !mayBeCurrent(replica, file, chunkIndex))
+                .map(replica -> PartialReplica.newBuilder()
+                        .setEndpoint(replica.stream().getServer().getReadEndpoint())
+                        .setChunkIndex(replica.report().getChunkIndex())
+                        .setVersion(replica.getVersion())
+                        .setExtent(replica.getPossibleExtent())
+                        .build())
+                .toList();
+    }
+
     FileHealth computeHealth(FileInode file) {
         BitSet healthyChunks = replicas.findHealthyChunks(file.id());
         FileHealth.Builder health = FileHealth.newBuilder().setChunkCount(healthyChunks.cardinality());
@@ -48,9 +62,7 @@ final class LocationReader {
                 chunkIndex < file.extents().getCount();
                 chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {
             if (!file.extents().isEmpty(chunkIndex)) {
-                addChunk(
-                        health,
-                        replicas.getReplicas(new ChunkId(file.id(), chunkIndex)).sealedHolders());
+                addChunk(health, listCompleteHolders(file, chunkIndex));
             }
         }
         for (AddChunk chunk : file.getOpenChunks()) {
@@ -63,6 +75,28 @@ final class LocationReader {
                             .toList());
         }
         return health.build();
+    }
+
+    /** Includes the replicas whose seal is held back because they also hold bytes of the next chunk. */
+    private List<ReportStream> listCompleteHolders(FileInode file, int chunkIndex) {
+        ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
+        SealedExtents extents = file.extents();
+        List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
+        for (TrackedReplica replica : chunk.trackedReplicas()) {
+            if (replica.coversExtent(
+                    extents.getVersion(chunkIndex),
+                    extents.getStartOffset(chunkIndex),
+                    extents.getEndOffset(chunkIndex))) {
+                holders.add(replica.stream());
+            }
+        }
+        return holders;
+    }
+
+    private static boolean mayBeCurrent(TrackedReplica replica, FileInode file, int chunkIndex) {
+        return (replica.getState() == ReplicaState.UNSEALED || replica.getState() == ReplicaState.SEALED)
+                && replica.report().getChunkIndex() == chunkIndex
+                && replica.getVersion() == file.extents().getVersion(chunkIndex);
     }
 
     private static void addChunk(FileHealth.Builder health, List<ReportStream> holders) {

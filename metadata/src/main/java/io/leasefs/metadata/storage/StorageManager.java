@@ -29,6 +29,7 @@ import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PartialReplica;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -151,6 +152,11 @@ public final class StorageManager {
         return locationReader.getLocations(file, chunkIndex);
     }
 
+    /** Returns the other replicas that hold bytes of a nonempty sealed chunk. */
+    public List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
+        return locationReader.listPartialReplicas(file, chunkIndex);
+    }
+
     /** Returns null while a chunk server has not reported. */
     public @Nullable ClusterSpace measureSpace() {
         return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
@@ -233,7 +239,7 @@ public final class StorageManager {
             replicas.updateFile(before, after);
             for (AddChunk chunk : before.getOpenChunks()) {
                 if (after == null || after.findOpenChunk(chunk.getChunkIndex()) == null) {
-                    handleChunkChange(new ChunkId(before.id(), chunk.getChunkIndex()));
+                    handleChunkChange(new ChunkId(before.id(), chunk.getChunkIndex()), chunk.getPipelineId());
                 }
             }
             if (leader != null) {
@@ -250,8 +256,8 @@ public final class StorageManager {
             }
         }
 
-        private void handleChunkChange(ChunkId chunkId) {
-            replicas.refreshChunk(chunkId);
+        private void handleChunkChange(ChunkId chunkId, long pipelineId) {
+            replicas.closeChunk(chunkId, pipelineId);
             if (leader != null) {
                 leader.onChunkChanged(chunkId);
             }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.protocol.wire.ReplicaDamage.Tail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,14 +58,55 @@ class RecoveryDecisionTest {
     }
 
     @Test
-    void trimsOverlapsAndLeavesReservedChunksEmpty() {
+    void givesOverlapToLaterChunkAndLeavesReservedChunksEmpty() {
         var chunks = List.of(
                 createEvidence(1, true, createContinuous(50, 180, 120)),
                 createEvidence(2, true, createContinuous(120, 260, 240)),
                 createEvidence(3, true, createContinuous(0, 0, 0)));
 
         assertThat(decideRecovery(100, 90, chunks, false))
-                .isEqualTo(new CloseFile(240, List.of(createSeal(1, 100, 180), createSeal(2, 180, 240))));
+                .isEqualTo(new CloseFile(240, List.of(createSeal(1, 100, 120), createSeal(2, 120, 240))));
+    }
+
+    @Test
+    void givesOverlapToEarlierChunkThatAllMembersHold() {
+        FenceResult holder = createContinuous(0, 180, 120).toBuilder()
+                .setIsVersionDurable(true)
+                .build();
+        var chunks = List.of(
+                createEvidence(1, true, holder, holder, holder),
+                createEvidence(2, false, createContinuous(120, 260, 240)));
+
+        assertThat(decideRecovery(0, 0, chunks, false))
+                .isEqualTo(new CloseFile(240, List.of(createSeal(1, 0, 180), createSeal(2, 180, 240))));
+    }
+
+    @Test
+    void mergesIntactPacketsOfDamagedReplicas() {
+        var chunk = createEvidence(
+                0, true, createDamaged(100, Tail.INTACT, 200, 500), createDamaged(300, Tail.DAMAGED, 400, 450), ABSENT);
+
+        assertThat(decideRecovery(0, 0, List.of(chunk), false))
+                .isEqualTo(new CloseFile(500, List.of(createSeal(0, 0, 500))));
+    }
+
+    @Test
+    void damagedReplicasProveNoEndBeforeTheirLastPacket() {
+        FenceResult damaged = createDamaged(100, Tail.INTACT, 200, 500);
+        var chunks = List.of(createEvidence(0, true, damaged, damaged, damaged));
+
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndUnproven(0, 100));
+        assertThat(decideRecovery(0, 0, chunks, true)).isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
+    }
+
+    @Test
+    void acceptsTornTailOnlyIfAllThreeReplicasArePresent() {
+        FenceResult torn = createDamaged(100, Tail.POSSIBLY_TORN);
+
+        assertThat(decideRecovery(0, 0, List.of(createEvidence(0, true, torn, torn, torn)), false))
+                .isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
+        assertThat(decideRecovery(0, 0, List.of(createEvidence(0, true, torn, torn, ABSENT)), false))
+                .isEqualTo(new EndUnproven(0, 100));
     }
 
     @Test
@@ -123,6 +167,19 @@ class RecoveryDecisionTest {
                         .setStartOffset(startOffset)
                         .setEndOffset(endOffset)
                         .setFlushPoint(flushPoint))
+                .build();
+    }
+
+    /** @param laterOffsets the start and the end of each intact extent after the damage */
+    private static FenceResult createDamaged(long prefixEndOffset, Tail tail, long... laterOffsets) {
+        ReplicaDamage.Builder damage = ReplicaDamage.newBuilder().setTail(tail);
+        for (int index = 0; index < laterOffsets.length; index += 2) {
+            damage.addLaterExtents(
+                    createRestarted(laterOffsets[index], laterOffsets[index + 1], laterOffsets[index + 1])
+                            .getDurable());
+        }
+        return createRestarted(0, prefixEndOffset, prefixEndOffset).toBuilder()
+                .setDamage(damage)
                 .build();
     }
 

@@ -16,6 +16,7 @@ import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -49,7 +50,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private volatile ReplicaHeader header;
     private volatile PacketIndex index = PacketIndex.EMPTY;
     private volatile Progress durable = Progress.getDefaultInstance();
+    private volatile @Nullable ReplicaDamage damage;
     private volatile boolean isFailed;
+
+    /** Whether an earlier process wrote the packets, so that the end of the synced bytes is unknown. */
+    private boolean isLoaded;
 
     private List<ByteBuf> queuedPackets = new ArrayList<>();
     private boolean isWriting;
@@ -102,13 +107,18 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     @Override
+    public final @Nullable ReplicaDamage getDamage() {
+        return damage;
+    }
+
+    @Override
     public final boolean isFailed() {
         return isFailed;
     }
 
     @Override
     public final Progress readExtent() {
-        return index.extent();
+        return durable;
     }
 
     @Override
@@ -141,20 +151,12 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     @Override
     public final CompletableFuture<Void> verifyPackets() {
         return stopAppends().thenCompose(_ -> {
-            long packetBytes = index.packetBytes();
-            if (packetBytes == 0) {
+            if (index.packetBytes() == 0 && damage == null) {
                 return CompletableFuture.completedFuture(null);
             }
             return DiskTasks.submitTask(
-                            attachedDisk.readExecutor(),
-                            loop,
-                            () -> readStoredPackets(reader -> reader.scanPackets(packetBytes)))
-                    .thenAccept(verified -> {
-                        if (verified.packetBytes() < packetBytes) {
-                            isFailed = true;
-                            durable = verified.extent();
-                        }
-                    });
+                            attachedDisk.readExecutor(), loop, () -> scanStoredPackets(new PacketIndexBuilder()))
+                    .thenAccept(this::applyScan);
         });
     }
 
@@ -194,34 +196,53 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     /**
-     * Finds the verified prefix that an earlier process wrote, syncs it, and adds this replica to {@code inventory}. An
-     * unreadable replica is left out, because an empty one would claim that the chunk has no packets.
+     * Finds the intact packets that an earlier process wrote, syncs them, and adds this replica to {@code inventory}. An
+     * unreadable replica is damaged, not empty.
      */
     public final CompletableFuture<Void> loadInto(List<StoredReplica> inventory) {
         appendsStopped = CompletableFuture.completedFuture(null);
+        isLoaded = true;
         return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, this::loadPackets)
-                .thenRun(() -> inventory.add(this))
-                .exceptionally(error -> {
-                    logLoadError("Ignoring", DiskTasks.unwrapIoException(error));
-                    return null;
-                });
+                .thenRun(() -> inventory.add(this));
+    }
+
+    private PacketScan scanStoredPackets(PacketIndexBuilder builder) throws IOException {
+        var scanner = new PacketScanner(builder);
+        try {
+            return readStoredPackets(reader ->
+                    scanner.scanPackets(reader, isLoaded ? reader.file().getSize() : index.packetBytes(), !isLoaded));
+        } catch (ResourceLimitException e) {
+            throw e;
+        } catch (IOException e) {
+            logError("Cannot read", e);
+            return scanner.abortScan();
+        }
+    }
+
+    /** An earlier index that reaches further is kept, because a packet that is unreadable now may be readable later. */
+    private void applyScan(PacketScan scan) {
+        ReplicaDamage previousDamage = damage;
+        boolean isIndexIncomplete = previousDamage != null && previousDamage.getHasReadError();
+        if (scan.index().packetBytes() > index.packetBytes() || (isIndexIncomplete && scan.damage() == null)) {
+            index = scan.index();
+        }
+        durable = scan.prefix();
+        damage = scan.damage();
     }
 
     private void loadPackets() throws IOException {
-        index = readStoredPackets(
-                reader -> reader.continueScan(indexBuilder, reader.file().getSize()));
-        durable = index.extent();
+        applyScan(scanStoredPackets(indexBuilder));
         try {
             if (index.packetBytes() > 0) {
                 syncLoadedPackets();
             }
         } catch (IOException e) {
-            logLoadError("Cannot sync", e);
+            logError("Cannot sync", e);
             isFailed = true;
         }
     }
 
-    private void logLoadError(String action, IOException error) {
+    private void logError(String action, IOException error) {
         LOG.error(
                 "{} the replica of chunk {} on disk {}: {}",
                 action,

@@ -20,8 +20,8 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
 
     static final PacketIndex EMPTY = new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0]);
 
-    /** A range of the stored packets, which begins at a packet boundary. */
-    public record StoredRange(long position, int lengthBytes) {}
+    /** A range of the stored packets, which begins with the packet at {@code startOffset}. */
+    public record StoredRange(long position, int lengthBytes, long startOffset) {}
 
     /**
      * Returns the range that holds the {@code length} bytes at {@code offset}, cut to the extent and to one message, or
@@ -31,14 +31,13 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
         if (offset < extent.getStartOffset() || offset >= extent.getEndOffset()) {
             return null;
         }
-        long position = findStartPosition(offset);
+        int entryIndex = countEntriesUpTo(offset) - 1;
+        long position = positions[entryIndex];
         long endPosition = findEndPosition(Math.min(offset + length, extent.getEndOffset()));
-        return new StoredRange(position, (int) Math.min(endPosition - position, Protocols.MAX_MESSAGE_PAYLOAD_BYTES));
-    }
-
-    /** Returns a packet boundary at or before the packet that contains {@code offset}, which is within the extent. */
-    private long findStartPosition(long offset) {
-        return positions[countEntriesUpTo(offset) - 1];
+        return new StoredRange(
+                position,
+                (int) Math.min(endPosition - position, Protocols.MAX_MESSAGE_PAYLOAD_BYTES),
+                offsets[entryIndex]);
     }
 
     /** Returns a packet boundary at or after the end of every packet that has bytes below {@code endOffset}. */

@@ -2,14 +2,16 @@ package io.leasefs.chunkserver.store.packet;
 
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Indexes the packets of a replica in order. */
 final class PacketIndexBuilder {
-    private final PacketSequence sequence = new PacketSequence();
+
     private final LongArrayList offsets = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
+    private PacketSequence sequence = new PacketSequence();
     private long packetBytes;
 
     /** Adds the verified packet at {@code index}, and returns false, without a change, if it is not consecutive. */
@@ -26,13 +28,27 @@ final class PacketIndexBuilder {
         return true;
     }
 
+    /** Skips damaged bytes. The next packet starts a new gapless extent, and must be added before the next index is built. */
+    void skipBytes(long byteCount) {
+        packetBytes += byteCount;
+        sequence = new PacketSequence();
+    }
+
+    /** Returns the packets after the last skipped bytes. */
+    Progress getLastExtent() {
+        return sequence.getProgress();
+    }
+
     long getPacketBytes() {
         return packetBytes;
     }
 
     /** Takes constant time: later additions change no array element that the result reads. */
     PacketIndex buildIndex() {
-        return new PacketIndex(
-                sequence.getProgress(), packetBytes, offsets.size(), offsets.elements(), positions.elements());
+        Progress extent = sequence.getProgress();
+        if (!offsets.isEmpty() && offsets.getLong(0) != extent.getStartOffset()) {
+            extent = extent.toBuilder().setStartOffset(offsets.getLong(0)).build();
+        }
+        return new PacketIndex(extent, packetBytes, offsets.size(), offsets.elements(), positions.elements());
     }
 }

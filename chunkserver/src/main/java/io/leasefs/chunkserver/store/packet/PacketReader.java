@@ -3,7 +3,9 @@ package io.leasefs.chunkserver.store.packet;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.ReadableFile;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -11,29 +13,18 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
 public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId) implements Closeable {
-    private static final int SCAN_BUFFER_BYTES = 1 << 20;
+    /** Bounds the time of one read, because a disk can take seconds to give up on a sector. */
+    private static final int MAX_FAILED_BLOCK_COUNT = 16;
 
-    /** Indexes the longest prefix of intact, consecutive packets within the first {@code limitBytes}. */
+    /** Indexes the intact packets within the first {@code limitBytes}. */
     public PacketIndex scanPackets(long limitBytes) throws IOException {
-        return continueScan(new PacketIndexBuilder(), limitBytes);
-    }
-
-    /** Does what {@link #scanPackets} does, but reads only what follows the packets in {@code builder}. */
-    PacketIndex continueScan(PacketIndexBuilder builder, long limitBytes) throws IOException {
-        boolean hasMore = limitBytes > builder.getPacketBytes();
-        while (hasMore) {
-            long remainingBytes = limitBytes - builder.getPacketBytes();
-            ByteBuf buffer = readBuffer(builder.getPacketBytes(), (int) Math.min(remainingBytes, SCAN_BUFFER_BYTES));
-            try {
-                hasMore = addIntactPackets(builder, buffer, chunkId) > 0 && remainingBytes > SCAN_BUFFER_BYTES;
-            } finally {
-                buffer.release();
-            }
-        }
-        return builder.buildIndex();
+        return new PacketScanner(new PacketIndexBuilder())
+                .scanPackets(this, limitBytes, true)
+                .index();
     }
 
     /** Adds the intact, consecutive packets at the start of {@code buffer} to {@code builder}, and returns their length. */
@@ -60,9 +51,8 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
                     offset);
         }
         long endOffset = Math.min(offset + length, extentEnd);
-        ByteBuf buffer = readBuffer(range.position(), range.lengthBytes());
-
-        int startIndex = findPacket(buffer, offset);
+        ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), () -> {});
+        int startIndex = findPacket(buffer, range.startOffset(), offset);
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
@@ -84,22 +74,45 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         file.close();
     }
 
-    /** Returns the index of the intact packet that contains {@code offset}, or -1. Skipped packets may be damaged. */
-    private int findPacket(ByteBuf buffer, long offset) {
-        for (int index = 0;
-                index + Packets.HEADER_BYTES <= buffer.writerIndex();
-                index += Packets.getPacketLength(buffer, index)) {
-            if (Packets.getStartOffset(buffer, index) <= offset
-                    && offset < Packets.getEndOffset(buffer, index)
-                    && isIntact(buffer, index, chunkId)) {
+    /**
+     * Returns the index of the intact packet that contains {@code offset}, or -1. If a damaged header breaks the chain of
+     * packets, every index is tried.
+     */
+    private int findPacket(ByteBuf buffer, long bufferOffset, long offset) {
+        int indexLimit = buffer.writerIndex() - Packets.HEADER_BYTES;
+        for (int index = 0; index <= indexLimit; index += Packets.getPacketLength(buffer, index)) {
+            if (containsOffset(buffer, index, bufferOffset, offset)) {
+                return index;
+            }
+        }
+        for (int index = 1; index <= indexLimit; index++) {
+            if (containsOffset(buffer, index, bufferOffset, offset)) {
                 return index;
             }
         }
         return -1;
     }
 
-    private static boolean isIntact(ByteBuf buffer, int index, ChunkId chunkId) {
-        if (index == buffer.writerIndex()) {
+    private boolean containsOffset(ByteBuf buffer, int index, long bufferOffset, long offset) {
+        long startOffset = Packets.getStartOffset(buffer, index);
+        return startOffset <= offset
+                && offset < Packets.getEndOffset(buffer, index)
+                && (index == 0 || isWholePackets(index, startOffset - bufferOffset))
+                && isIntact(buffer, index, chunkId);
+    }
+
+    /**
+     * Returns whether {@code storedBytes} can be one or more packets with {@code payloadBytes} in total. A search after
+     * damage checks this, because a user's payload may itself contain an intact packet.
+     */
+    static boolean isWholePackets(long storedBytes, long payloadBytes) {
+        long headerBytes = storedBytes - payloadBytes;
+        return payloadBytes >= 0 && headerBytes > 0 && headerBytes % Packets.HEADER_BYTES == 0;
+    }
+
+    static boolean isIntact(ByteBuf buffer, int index, ChunkId chunkId) {
+        if (buffer.writerIndex() - index < Packets.HEADER_BYTES
+                || Packets.getFileId(buffer, index) != chunkId.fileId()) {
             return false;
         }
         try {
@@ -110,16 +123,43 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
     }
 
-    private ByteBuf readBuffer(long position, int lengthBytes) throws IOException {
+    /** Reads a range. Unreadable blocks are returned as zeros, which fail verification, after a call of {@code errorListener}. */
+    ByteBuf readBuffer(long position, int lengthBytes, Runnable errorListener) throws IOException {
         ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
         try {
-            ByteBuffer target = buffer.nioBuffer(0, lengthBytes);
-            file.readBytes(target, position);
-            return buffer.writerIndex(lengthBytes - target.remaining());
+            if (!tryRead(buffer, position, lengthBytes)) {
+                errorListener.run();
+                readBlocks(buffer, position, lengthBytes);
+            }
+            return buffer;
         } catch (IOException e) {
             buffer.release();
             throw DamagedReplicaException.classifyReadError(
                     "replica of chunk %s is unreadable at position %d: %s".formatted(chunkId, position, e), e);
         }
+    }
+
+    private void readBlocks(ByteBuf buffer, long position, int lengthBytes) throws IOException {
+        int failedCount = 0;
+        for (int index = 0; index < lengthBytes && failedCount < MAX_FAILED_BLOCK_COUNT; index = buffer.writerIndex()) {
+            int blockBytes =
+                    Math.min(lengthBytes - index, Disk.BLOCK_BYTES - (int) ((position + index) % Disk.BLOCK_BYTES));
+            failedCount += tryRead(buffer, position + index, blockBytes) ? 0 : 1;
+            buffer.writeZero(index + blockBytes - buffer.writerIndex());
+        }
+    }
+
+    /** Appends to {@code buffer}, and returns false if the device cannot deliver the range. */
+    private boolean tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
+        ByteBuffer target = buffer.nioBuffer(buffer.writerIndex(), lengthBytes);
+        try {
+            file.readBytes(target, position);
+        } catch (NoSuchFileException | ResourceLimitException e) {
+            throw e;
+        } catch (IOException _) {
+            return false;
+        }
+        buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
+        return true;
     }
 }

@@ -53,7 +53,7 @@ final class ReplicaFileParserTest {
 
             fixture.waitFor(replica.verifyPackets());
 
-            assertThat(replica.isFailed()).as("seed %d", seed).isTrue();
+            assertThat(replica.getDamage()).as("seed %d", seed).isNotNull();
             assertThat(replica.getDurable().getEndOffset())
                     .isEqualTo((long) (damagedPosition / PACKET_BYTES) * PAYLOAD_BYTES);
         }

@@ -1,0 +1,131 @@
+package io.leasefs.chunkserver.store.packet;
+
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.protocol.wire.ReplicaDamage.Tail;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the intact packets among the stored bytes of one replica, and resynchronizes after damaged bytes. */
+final class PacketScanner {
+    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int SECTOR_BYTES = 512;
+    private static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
+
+    /** Bounds a fence result. The bytes after the last reported extent count as a damaged tail. */
+    private static final int MAX_EXTENT_COUNT = 64;
+
+    private final PacketIndexBuilder builder;
+
+    /** The gapless extents that damaged bytes have ended. The first one is empty if the first packet is damaged. */
+    private final List<Progress> endedExtents = new ArrayList<>();
+
+    private boolean hasReadError;
+
+    /** @param builder holds the packets that were verified earlier, and gets those that the scan finds */
+    PacketScanner(PacketIndexBuilder builder) {
+        this.builder = builder;
+    }
+
+    /**
+     * Scans up to the position {@code limitBytes}. Blocks.
+     *
+     * @param isDurable whether all of those bytes are known to have been synced, so that none can be torn
+     */
+    PacketScan scanPackets(PacketReader reader, long limitBytes, boolean isDurable) throws IOException {
+        long position = builder.getPacketBytes();
+        while (position < limitBytes) {
+            int lengthBytes = (int) Math.min(limitBytes - position, BUFFER_BYTES);
+            ByteBuf buffer = reader.readBuffer(position, lengthBytes, () -> hasReadError = true);
+            try {
+                int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
+                position += scanBuffer(buffer, position, startLimit, reader.chunkId());
+            } finally {
+                buffer.release();
+            }
+        }
+        if (builder.getPacketBytes() == limitBytes) {
+            return summarizeScan(Tail.INTACT);
+        }
+        return summarizeScan(isDurable || hasReadError ? Tail.DAMAGED : classifyTail(reader, limitBytes));
+    }
+
+    /** Ends a scan whose remaining bytes cannot be read at all. */
+    PacketScan abortScan() {
+        hasReadError = true;
+        return summarizeScan(Tail.DAMAGED);
+    }
+
+    /** Adds the packets that start below {@code startLimit}, and returns the index at which the scan continues. */
+    private int scanBuffer(ByteBuf buffer, long bufferPosition, int startLimit, ChunkId chunkId) {
+        int index = 0;
+        while (index < startLimit) {
+            boolean isAdded =
+                    PacketReader.isIntact(buffer, index, chunkId) && addPacket(buffer, index, bufferPosition + index);
+            index += isAdded ? Packets.getPacketLength(buffer, index) : 1;
+        }
+        return index;
+    }
+
+    private boolean addPacket(ByteBuf buffer, int index, long position) {
+        long skippedBytes = position - builder.getPacketBytes();
+        if (skippedBytes > 0) {
+            Progress extent = builder.getLastExtent();
+            long skippedPayloadBytes = Packets.getStartOffset(buffer, index) - extent.getEndOffset();
+            if (builder.getPacketBytes() > 0 && !PacketReader.isWholePackets(skippedBytes, skippedPayloadBytes)) {
+                return false;
+            }
+            endedExtents.add(extent);
+            builder.skipBytes(skippedBytes);
+        }
+        return builder.addPacket(buffer, index);
+    }
+
+    /**
+     * An interrupted write leaves a packet that is cut short, or whose unwritten sectors read as zeros. That packet was never
+     * acknowledged, so it is no damage. A complete packet that fails its checksum may have been.
+     */
+    private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
+        int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), MAX_PACKET_BYTES);
+        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, () -> hasReadError = true);
+        try {
+            int byteCount = packet.writerIndex();
+            boolean isCutShort = byteCount < Packets.HEADER_BYTES
+                    || (Packets.getPayloadLength(packet, 0) <= Packets.MAX_PAYLOAD_BYTES
+                            && Packets.getPacketLength(packet, 0) > byteCount);
+            if (hasReadError) {
+                return Tail.DAMAGED;
+            }
+            return isCutShort || hasUnwrittenSector(packet) ? Tail.INTACT : Tail.POSSIBLY_TORN;
+        } finally {
+            packet.release();
+        }
+    }
+
+    /** The first and the last sector of a write may hold only a few of its bytes. */
+    private static boolean hasUnwrittenSector(ByteBuf bytes) {
+        return bytes.getInt(0) == 0
+                || bytes.getInt(bytes.writerIndex() - Integer.BYTES) == 0
+                || ByteBufUtil.indexOf(Unpooled.wrappedBuffer(new byte[SECTOR_BYTES]), bytes) >= 0;
+    }
+
+    private PacketScan summarizeScan(Tail tail) {
+        PacketIndex index = builder.buildIndex();
+        List<Progress> extents = new ArrayList<>(endedExtents);
+        extents.add(builder.getLastExtent());
+        if (tail == Tail.INTACT && extents.size() == 1) {
+            return new PacketScan(index, extents.getFirst(), null);
+        }
+        ReplicaDamage.Builder damage = ReplicaDamage.newBuilder()
+                .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), MAX_EXTENT_COUNT)))
+                .setTail(extents.size() > MAX_EXTENT_COUNT ? Tail.DAMAGED : tail)
+                .setHasReadError(hasReadError);
+        return new PacketScan(index, extents.getFirst(), damage.build());
+    }
+}

@@ -1,0 +1,90 @@
+package io.leasefs.metadata.repair;
+
+import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.metadata.report.ReplicaIndex;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The replicas that hold some bytes of a sealed chunk without being current: its own stale and corrupt replicas, and those
+ * of other chunks to which the same writer sent the same bytes. They serve reads and repair, and are kept until the chunk
+ * has three current replicas.
+ */
+public final class PartialReplicas {
+    /** Bounds a copy command and a chunk list. Three overlapping chunks have this many replicas. */
+    private static final int MAX_SOURCE_COUNT = 3 * Protocols.REPLICA_COUNT;
+
+    private PartialReplicas() {}
+
+    /** Returns the partial replicas of a nonempty sealed chunk, those on responsive servers first. */
+    public static List<TrackedReplica> listSources(ReplicaIndex replicas, FileInode file, int chunkIndex) {
+        return replicas.listChunksWithTrackedData(file.id()).stream()
+                .filter(chunkId ->
+                        chunkId.chunkIndex() < file.chunkCount() && file.findOpenChunk(chunkId.chunkIndex()) == null)
+                .flatMap(chunkId -> replicas.getReplicas(chunkId).trackedReplicas().stream())
+                .filter(replica -> isSource(replica, file.extents(), chunkIndex))
+                .sorted(Comparator.comparing(
+                                (TrackedReplica replica) -> !replica.stream().isResponsive())
+                        .thenComparing(replica -> replica.report().getIsDamaged())
+                        .thenComparingInt(replica -> Math.abs(replica.report().getChunkIndex() - chunkIndex)))
+                .limit(MAX_SOURCE_COUNT)
+                .toList();
+    }
+
+    /** Returns the indexes of the other sealed chunks of which {@code replica} may hold bytes. */
+    static IntStream streamOverlappedChunks(TrackedReplica replica, SealedExtents extents) {
+        Progress extent = replica.getPossibleExtent();
+        return IntStream.range(extents.findChunk(extent.getStartOffset()), extents.getCount())
+                .takeWhile(index -> extents.getStartOffset(index) < extent.getEndOffset())
+                .filter(index -> index != replica.report().getChunkIndex() && isSource(replica, extents, index));
+    }
+
+    /** Returns the end of the longest prefix of {@code [startOffset, ...)} that {@code sources} may hold together. */
+    static long findCoveredEnd(List<TrackedReplica> sources, long startOffset) {
+        long coveredOffset = startOffset;
+        for (Progress extent : sources.stream()
+                .map(TrackedReplica::getPossibleExtent)
+                .sorted(Comparator.comparingLong(Progress::getStartOffset))
+                .toList()) {
+            if (extent.getStartOffset() <= coveredOffset) {
+                coveredOffset = Math.max(coveredOffset, extent.getEndOffset());
+            }
+        }
+        return coveredOffset;
+    }
+
+    private static boolean isSource(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
+        Progress extent = replica.getPossibleExtent();
+        return !extents.isEmpty(chunkIndex)
+                && extent.getStartOffset() < extents.getEndOffset(chunkIndex)
+                && extent.getEndOffset() > extents.getStartOffset(chunkIndex)
+                && hasSameWriter(replica, chunkIndex, extents.getVersion(chunkIndex));
+    }
+
+    /**
+     * Within one lease epoch the byte at an offset never changes, but a later writer may put other bytes where a recovery
+     * cut the file. A replica with the epoch before the chunk's version has missed the fence, or is from a writer that
+     * closed the file and left no such bytes. If a fence gave it that epoch, it is from an earlier recovery.
+     */
+    private static boolean hasSameWriter(TrackedReplica replica, int chunkIndex, long version) {
+        if (replica.getState() == ReplicaState.SEALED
+                || getEpochGeneration(replica.getVersion()) != getEpochGeneration(version)) {
+            return false;
+        }
+        if (replica.report().getChunkIndex() == chunkIndex) {
+            return true;
+        }
+        return replica.getState() != ReplicaState.CORRUPT
+                && (replica.getVersion() == version
+                        || (replica.getVersion() == version - 1
+                                && replica.report().getHasWriterVersion()));
+    }
+}

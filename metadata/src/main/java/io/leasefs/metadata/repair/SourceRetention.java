@@ -1,0 +1,67 @@
+package io.leasefs.metadata.repair;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.List;
+
+/**
+ * Protects the {@link PartialReplicas} of other chunks. After a recovery, the only three copies of an acknowledged byte may
+ * be outside the extent that was sealed for their chunk.
+ */
+final class SourceRetention {
+    private final LeaderScope scope;
+    private final PendingDeletes deletes;
+
+    SourceRetention(LeaderScope scope, PendingDeletes deletes) {
+        this.scope = scope;
+        this.deletes = deletes;
+    }
+
+    /** Returns the holders that license a delete: current, live in this term, and without an unanswered delete. */
+    List<ServerState> listConfirmedHolders(ChunkId chunkId, SealedChunkState chunk) {
+        return chunk.currentHolders.stream()
+                .filter(holder -> scope.isLive(holder) && !deletes.isPending(holder.getStorageId(), chunkId))
+                .map(ReportStream::getServer)
+                .toList();
+    }
+
+    /** An unsealed replica with another version gets the seal first, because only the next report shows its extent. */
+    boolean mayDelete(SealedChunkState chunk, TrackedReplica replica) {
+        return !hasOutdatedReport(chunk, replica) && !overlapsUnderReplicatedChunk(chunk.file, replica, 0);
+    }
+
+    /**
+     * A copy replaces a replica with the sealed extent alone. Only later chunks hold that back, so no two chunks wait for each
+     * other. A recovery gives a byte to an earlier chunk of these only if that has it on three servers.
+     */
+    boolean mayReplace(SealedChunkState chunk, TrackedReplica replica) {
+        return !hasOutdatedReport(chunk, replica)
+                && !overlapsUnderReplicatedChunk(
+                        chunk.file, replica, replica.report().getChunkIndex());
+    }
+
+    /** A seal cuts a replica to the sealed extent, unless the replica becomes stale. The writer's own seals cut no committed byte. */
+    boolean maySeal(SealedChunkState chunk, TrackedReplica replica) {
+        return replica.report().getHasWriterVersion() || !chunk.isCoveredBy(replica) || mayReplace(chunk, replica);
+    }
+
+    private static boolean hasOutdatedReport(SealedChunkState chunk, TrackedReplica replica) {
+        return replica.getState() == ReplicaState.UNSEALED && replica.getVersion() != chunk.version;
+    }
+
+    private boolean overlapsUnderReplicatedChunk(FileInode file, TrackedReplica replica, int minChunkIndex) {
+        return PartialReplicas.streamOverlappedChunks(replica, file.extents())
+                .filter(chunkIndex -> chunkIndex >= minChunkIndex)
+                .anyMatch(chunkIndex -> {
+                    var chunkId = new ChunkId(file.id(), chunkIndex);
+                    var chunk = new SealedChunkState(
+                            file, chunkIndex, scope.replicas().getReplicas(chunkId));
+                    return listConfirmedHolders(chunkId, chunk).size() < chunk.requiredCount;
+                });
+    }
+}

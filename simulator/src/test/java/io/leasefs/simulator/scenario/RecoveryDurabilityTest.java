@@ -1,0 +1,302 @@
+package io.leasefs.simulator.scenario;
+
+import static io.leasefs.simulator.scenario.Messages.ACKNOWLEDGEMENT;
+import static io.leasefs.simulator.scenario.Messages.APPEND;
+import static io.leasefs.simulator.scenario.Messages.SEAL;
+import static io.leasefs.simulator.scenario.Messages.matchDestination;
+import static io.leasefs.simulator.scenario.Messages.matchEdit;
+import static io.leasefs.simulator.scenario.Messages.matchSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.leasefs.client.read.AsyncReader;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lease recovery leaves every acknowledged byte on as many usable replicas as it had, and never guesses a length. */
+class RecoveryDurabilityTest extends ScenarioFixture {
+    private static final int PATTERN_BYTES = 32;
+
+    enum ReplicaFault {
+        BIT_FLIP,
+        ROLLBACK
+    }
+
+    @BeforeEach
+    void startClusterWithLargeChunks() {
+        startCluster(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50_000})
+    void resentFlushSurvivesLossOfTwoMembersOfTheAbandonedChunk(int laterByteCount) throws IOException {
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        pipeline.getLast().pauseProcess();
+        cluster.crashLeader();
+        recording.flushBytes(100_000);
+        recording.flushBytes(laterByteCount);
+        recording.getClient().crashProcess();
+        pipeline.getLast().crashProcess();
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(600_000 + laterByteCount);
+        runForSeconds(5);
+        pipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        pipeline.getLast().startProcess();
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    /** The first chunk has committed bytes that the recovery gives to the second chunk, which only two servers hold. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void committedOverlapSurvivesLossOfBothHoldersOfTheChosenChunk(int survivorIndex) throws IOException {
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        network.holdMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
+        List<SimulatedChunkServer> nextPipeline =
+                cluster.getMembers(recording.getFile().getOpenChunks().get(1));
+        network.holdMessages(APPEND.and(matchDestination(nextPipeline.getLast())));
+        var _ = recording.startFlush(1000);
+        byte[] lastBytes = getPattern(recording, 500_500);
+        waitUntil(
+                () -> nextPipeline.subList(0, 2).stream()
+                        .allMatch(member -> findStoredBytes(member, lastBytes).isPresent()),
+                30);
+        recording.getClient().crashProcess();
+        cluster.runFor(Duration.ofMillis(100));
+        pipeline.getLast().crashProcess();
+        nextPipeline.getLast().crashProcess();
+        cluster.crashLeader();
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        runForSeconds(5);
+        nextPipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        pipeline.forEach(SimulatedNode::crashProcess);
+        pipeline.get(survivorIndex).startProcess();
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    @Test
+    void prefixReplicaServesAcknowledgedBytesAfterBothHoldersOfTheSuffixAreLost() throws IOException {
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        pipeline.getLast().pauseProcess();
+        cluster.crashLeader();
+        network.holdMessages(APPEND.and(matchSource(recording.getClient()))
+                .and(matchDestination(pipeline.getFirst()).negate()));
+        var _ = recording.startFlush(1000);
+        cluster.runFor(Duration.ofMillis(100));
+        recording.getClient().crashProcess();
+        pipeline.getLast().crashProcess();
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        pipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        pipeline.getLast().startProcess();
+        runForSeconds(5);
+
+        AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
+        var buffer = ByteBuffer.allocate(500_000);
+        assertThat(cluster.waitForResult(reader.read(0, buffer))).isEqualTo(500_000);
+        recording.checkBytes(0, buffer.array());
+        assertThat(listAlertKinds()).contains("chunks_missing");
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void waitsForOfflineDisksInsteadOfTrustingTheOnlyAnswer(ReplicaFault fault) throws IOException {
+        startCluster(2);
+        Recording recording = startRecording(200_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        List<SimulatedDisk> disks = pipeline.stream()
+                .map(member -> findDisk(member, getPattern(recording, 0)))
+                .toList();
+        SimulatedDisk.Snapshot snapshot = disks.getFirst().takeSnapshot();
+        recording.flushBytes(800_000);
+        recording.getClient().crashProcess();
+        pipeline.forEach(SimulatedNode::crashProcess);
+        switch (fault) {
+            case BIT_FLIP -> flipBit(pipeline.getFirst(), recording, 210_000);
+            case ROLLBACK -> disks.getFirst().restoreSnapshot(snapshot);
+        }
+        disks.subList(1, 3).forEach(disk -> disk.setFailed(true));
+        pipeline.forEach(SimulatedNode::startProcess);
+
+        cluster.runFor(SETTINGS.deadServerTimeout().multipliedBy(2));
+        assertThat(recording.getFile().isRecovering()).isTrue();
+        assertThat(listAlertKinds()).contains("recovery_waits_for_servers");
+        disks.forEach(disk -> disk.setFailed(false));
+        pipeline.subList(1, 3).forEach(SimulatedNode::restartProcess);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3", "false, 6", "true, 3", "true, 6"})
+    void rebuildsOpenChunkFromReplicasWithDifferentDamagedPackets(boolean isRestarted, int serverCount)
+            throws IOException {
+        startCluster(createOptions().withServerCounts(3, serverCount));
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        recording.getClient().crashProcess();
+        for (int index = 0; index < pipeline.size(); index++) {
+            flipBit(pipeline.get(index), recording, 5000 + index * 495_000);
+        }
+        if (isRestarted) {
+            pipeline.forEach(SimulatedNode::restartProcess);
+        }
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void rebuildsChunkThatItsWriterSealedAfterEveryReplicaWasFoundDamaged() throws IOException {
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        for (int index = 0; index < pipeline.size(); index++) {
+            flipBit(pipeline.get(index), recording, 5000 + index * 300_000);
+        }
+        pipeline.forEach(SimulatedNode::restartProcess);
+
+        recording.flushBytes(1000);
+        recording.closeFile();
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    /** Each damaged length field hides the next packets of one index entry, unless the read resynchronizes. */
+    @Test
+    void readsAndRebuildsSealedChunkWithDifferentDamagedPacketHeaders() throws IOException {
+        Recording recording = startRecordingInSmallFlushes();
+        recording.closeFile();
+        waitForReplication(PATH);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(0));
+        int lengthFieldDistance = 18;
+        for (int index = 0; index < holders.size(); index++) {
+            flipBit(holders.get(index), getPattern(recording, index * 10_000), -lengthFieldDistance);
+        }
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 995_000})
+    void staysInRecoveryIfTheOnlyReplicaIsDamaged(int damagedOffset) throws IOException {
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        SimulatedDisk.Snapshot intactDisk = getDisk(pipeline.getFirst()).takeSnapshot();
+        recording.getClient().crashProcess();
+        flipBit(pipeline.getFirst(), recording, damagedOffset);
+        pipeline.getFirst().restartProcess();
+        pipeline.subList(1, 3).forEach(RecoveryDurabilityTest::wipeAndRestart);
+
+        cluster.runFor(SETTINGS.deadServerTimeout());
+
+        assertThat(recording.getFile().isRecovering()).isTrue();
+        assertThat(listAlertKinds()).contains("recovery_data_missing");
+        pipeline.getFirst().crashProcess();
+        getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
+    }
+
+    @Test
+    void doesNotListTheEmptyReplicaOfATimedOutCreation() throws IOException {
+        Recording recording = createRecording(PATH);
+        MessageRule lostResponse = network.holdMessages(
+                        Envelope.matchMessage(PipelineResponse.class, PipelineResponse::hasCreated)
+                                .and(matchDestination(recording.getClient())))
+                .limitMatches(1);
+        recording.flushBytes(1000);
+        assertThat(lostResponse.getMatchCount()).isOne();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        runForSeconds(1);
+        assertThat(cluster.getChunkServers())
+                .filteredOn(server -> server.getReportedReplicas().containsKey(recording.getChunkId(0)))
+                .hasSizeGreaterThan(pipeline.size());
+        network.holdMessages(SEAL);
+
+        recording.closeFile();
+
+        assertThat(listLocations(0)).hasSameElementsAs(pipeline);
+    }
+
+    private void startCluster(int diskCount) {
+        startCluster(createOptions().withLayout(diskCount, 6));
+    }
+
+    private static ClusterOptions createOptions() {
+        return ClusterOptions.DEFAULT.withSettings(
+                new MetadataSettings(
+                        4 << 20,
+                        SETTINGS.leaseTimeout(),
+                        SETTINGS.deadServerTimeout(),
+                        SETTINGS.partitionHoldTimeout()),
+                ClusterOptions.DEFAULT.chunkServerSettings());
+    }
+
+    /** Flushes 100 packets of 10,000 bytes. */
+    private Recording startRecordingInSmallFlushes() throws IOException {
+        Recording recording = startRecording(10_000);
+        for (int index = 1; index < 100; index++) {
+            recording.flushBytes(10_000);
+        }
+        return recording;
+    }
+
+    private List<String> listAlertKinds() throws IOException {
+        return getLeaderStatus().getAlertsList().stream().map(Alert::getKind).toList();
+    }
+
+    private static byte[] getPattern(Recording recording, int offset) {
+        return Arrays.copyOfRange(recording.getWrittenBytes(), offset, offset + PATTERN_BYTES);
+    }
+
+    private static SimulatedDisk findDisk(SimulatedChunkServer server, byte[] pattern) {
+        return server.getDisks().stream()
+                .filter(disk -> disk.listFileSizes().keySet().stream()
+                        .anyMatch(path -> Bytes.indexOf(disk.readFile(path), pattern) >= 0))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void flipBit(SimulatedChunkServer server, Recording recording, int offset) {
+        flipBit(server, getPattern(recording, offset), 0);
+    }
+
+    /** Flips a bit at {@code distance} from each stored copy of {@code pattern}. */
+    private static void flipBit(SimulatedChunkServer server, byte[] pattern, int distance) {
+        SimulatedDisk disk = findDisk(server, pattern);
+        for (String path : disk.listFileSizes().keySet()) {
+            int position = Bytes.indexOf(disk.readFile(path), pattern);
+            if (position >= 0) {
+                disk.flipBit(path, position + distance);
+            }
+        }
+    }
+
+    private static void wipeAndRestart(SimulatedChunkServer server) {
+        server.replaceDisks(server.getDisks());
+        server.startProcess();
+    }
+}
