@@ -136,7 +136,7 @@ public final class ChunkServer {
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
 
         var pipelineService = new PipelineService(
-                loop, network, endpoint, table, replicaManager, grants, settings.writeBufferBytes());
+                loop, network, endpoint, volumes, table, replicaManager, grants, settings.writeBufferBytes());
         network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
         var readService = new ReadService(loop, grants, volumes, table, replicaManager);
         readService.listen(network, readLoops);

@@ -154,14 +154,16 @@ public final class ChunkServerNode implements AutoCloseable {
     private static List<Disk> lockDisks(ChunkServerConfig config, Closer locks) throws IOException {
         List<Disk> disks = new ArrayList<>();
         for (Path directory : config.dataDirectories()) {
+            var disk = new LocalDisk(directory);
+            locks.register(disk::unlockDirectory);
             try {
-                locks.register(new DirectoryLock(directory));
+                disk.lockDirectory();
             } catch (DirectoryLock.HeldException e) {
                 throw e;
             } catch (IOException e) {
                 LOG.warn("Cannot lock data directory {}: {}", directory, e.toString());
             }
-            disks.add(new LocalDisk(directory));
+            disks.add(disk);
         }
         return disks;
     }

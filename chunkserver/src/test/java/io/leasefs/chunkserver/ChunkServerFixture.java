@@ -20,6 +20,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
@@ -127,6 +128,7 @@ final class ChunkServerFixture {
     final class Writer implements WriteStream.Listener {
         final WriteStream stream;
         Progress acknowledged = Progress.getDefaultInstance();
+        final List<MemberStatus> delays = new ArrayList<>();
         Failure failure;
         boolean isCreated;
 
@@ -136,6 +138,10 @@ final class ChunkServerFixture {
 
         void sendPacket(long offset, int length, boolean isFlushPoint) {
             stream.appendPackets(TestPackets.createPacket(client.getAllocator(), offset, length, isFlushPoint));
+        }
+
+        void deferPacket(long offset, int length) {
+            stream.appendPackets(TestPackets.createPacket(client.getAllocator(), offset, length, false), true);
         }
 
         /** Sends full packets, and a flush point at {@code endOffset}. */
@@ -154,6 +160,11 @@ final class ChunkServerFixture {
         @Override
         public void onCreated() {
             isCreated = true;
+        }
+
+        @Override
+        public void onMemberDelay(MemberStatus status) {
+            delays.add(status);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ChunkServerNodeTest {
@@ -29,6 +31,29 @@ final class ChunkServerNodeTest {
         Files.move(rootDirectory.resolve("nested"), rootDirectory.resolve("unmounted"));
 
         assertThat(readStorageId(config)).isNotZero().isEqualTo(storageId);
+    }
+
+    @Test
+    @Timeout(120)
+    void takesBackAndLocksDirectoryThatMountsLateOrIsMountedAgain() throws Exception {
+        ChunkServerConfig config = createConfig("cluster", "first", "second");
+        ChunkServerNode.formatStorage(config);
+        Path directory = rootDirectory.resolve("first");
+        Path unmounted = Files.move(directory, rootDirectory.resolve("unmounted"));
+
+        try (var node = startNode(config)) {
+            waitForFailedDiskCount(node, 1);
+            Files.move(unmounted, directory);
+            waitForFailedDiskCount(node, 0);
+            assertThatIOException()
+                    .isThrownBy(() -> startNode(createConfig("cluster", "first")))
+                    .withMessageContaining("is in use");
+
+            // Another file system over the directory would have another lock file too.
+            Files.move(Files.createFile(directory.resolve("other")), directory.resolve("lock"), ATOMIC_MOVE);
+            waitForFailedDiskCount(node, 1);
+            waitForFailedDiskCount(node, 0);
+        }
     }
 
     @Test
@@ -69,6 +94,12 @@ final class ChunkServerNodeTest {
         assertThatIOException()
                 .isThrownBy(() -> ChunkServerNode.formatStorage(createConfig("cluster", "data")))
                 .withMessageContaining("holds replica files");
+    }
+
+    private static void waitForFailedDiskCount(ChunkServerNode node, int expectedCount) throws InterruptedException {
+        while (node.fetchStatistics().join().usage().getFailedDisksCount() != expectedCount) {
+            Thread.sleep(10);
+        }
     }
 
     private static long readStorageId(ChunkServerConfig config) throws IOException {

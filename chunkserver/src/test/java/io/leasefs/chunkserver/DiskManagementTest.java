@@ -33,6 +33,10 @@ final class DiskManagementTest {
 
         server.disks.getFirst().setFailed(true);
         fixture.waitUntil(() -> server.getReports().usage.getFailedDisksCount() == 1);
+        assertThat(server.getReports().replicas)
+                .as("the leader learns of the disk first")
+                .hasSize(6);
+        fixture.scheduler.runFor(Duration.ofMillis(50));
 
         assertThat(server.getReports().replicas).hasSize(3);
         assertThat(writers).filteredOn(writer -> writer.failure != null).hasSize(1);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalDisk implements Disk {
     private final Path rootDirectory;
     private final MappedFiles mappedFiles;
+    private volatile @Nullable DirectoryLock lock;
 
     public LocalDisk(Path rootDirectory) {
         this.rootDirectory = rootDirectory;
@@ -124,6 +125,34 @@ public final class LocalDisk implements Disk {
     public void syncDirectory(String path) throws IOException {
         try (FileChannel directory = FileChannel.open(rootDirectory.resolve(path), READ)) {
             directory.force(true);
+        }
+    }
+
+    @Override
+    public void lockDirectory() throws IOException {
+        lock = new DirectoryLock(rootDirectory);
+    }
+
+    @Override
+    public void unlockDirectory() {
+        mappedFiles.removeAllMappings();
+        DirectoryLock heldLock = lock;
+        lock = null;
+        if (heldLock != null) {
+            heldLock.close();
+        }
+    }
+
+    @Override
+    public void checkDevice(String path, boolean waitsForDevice) throws IOException {
+        DirectoryLock heldLock = lock;
+        if (heldLock != null) {
+            heldLock.checkFileIdentity();
+        }
+        try (DiskFile file = openFile(path)) {
+            if (waitsForDevice) {
+                file.sync();
+            }
         }
     }
 

@@ -79,6 +79,11 @@ final class MappedFiles {
         mappingsByPath.invalidate(path);
     }
 
+    synchronized void removeAllMappings() {
+        requestsByPath.clear();
+        mappingsByPath.invalidateAll();
+    }
+
     private void mapFile(String path, Object request) {
         try {
             addMapping(path, request, new Mapping(FileChannel.open(rootDirectory.resolve(path))));

@@ -3,6 +3,8 @@ package io.leasefs.chunkserver.pipeline;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
+import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.pipeline.PipelinePool;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -27,6 +29,7 @@ public final class PipelineService {
 
     final EventLoop loop;
     final ServerEndpoint localEndpoint;
+    final VolumeSet volumes;
     final ReplicaTable table;
     final ReplicaManager replicaManager;
     final GrantVerifier grants;
@@ -56,12 +59,14 @@ public final class PipelineService {
             EventLoop loop,
             Network network,
             ServerEndpoint localEndpoint,
+            VolumeSet volumes,
             ReplicaTable table,
             ReplicaManager replicaManager,
             GrantVerifier grants,
             long writeBufferBytes) {
         this.loop = loop;
         this.localEndpoint = localEndpoint;
+        this.volumes = volumes;
         this.table = table;
         this.grants = grants;
         this.replicaManager = replicaManager;
@@ -69,6 +74,7 @@ public final class PipelineService {
         this.watches = new WatchRegistry(table);
         this.bufferLimiter = new WriteBufferLimiter(writeBufferBytes);
         table.addChangeListener(watches::notifyWatches);
+        volumes.addHealthListener(this::publishDelays);
     }
 
     public ConnectionListener<PipelineRequest> acceptConnection(Connection<PipelineResponse> connection) {
@@ -106,8 +112,16 @@ public final class PipelineService {
         return activityPeriod - lastCommitPeriod <= 2 ? lastCommitNanos : 0;
     }
 
+    private void publishDelays() {
+        writeStreams.forEach(ReplicaWriteStream::publishDelay);
+    }
+
     private void startActivityPeriod() {
         activityPeriod++;
+        statistics.updateRate(Protocols.REPORT_HEARTBEAT_INTERVAL);
+        if (activityPeriod % 2 == 0 && volumes.hasSlowDisk()) {
+            publishDelays();
+        }
         loop.setWakeUpInterval(Math.clamp(
                 (continuedStreamCount - MAX_UNCOALESCED_STREAM_COUNT) * WAKE_UP_INTERVAL_NANOS_PER_STREAM,
                 0,

@@ -47,7 +47,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         switch (request.getBodyCase()) {
             case APPEND -> {
                 if (stream instanceof ReplicaWriteStream writeStream) {
-                    writeStream.appendPackets(payload);
+                    writeStream.appendPackets(payload, request.getMayDefer());
                 }
             }
             case PROBE -> {

@@ -56,6 +56,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private long committedFlushPoint;
     private long activityPeriod = -1;
     private boolean isDownstreamCreated;
+    private boolean isDelayPublished;
     private boolean isClosed;
 
     ReplicaWriteStream(PipelineService service, PipelineSession session, long streamId, CreateReplica create) {
@@ -91,6 +92,22 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                 service.replicaManager.createReplica(header, create.getCapacityBytes(), this::failStream),
                 this::attachReplica,
                 this::failLocally);
+        publishDelay();
+    }
+
+    /** Tells the writer that this member's disk is slow, or has recovered since the last time. */
+    void publishDelay() {
+        long delayNanos = replica == null
+                ? service.volumes.getMinDelayNanos()
+                : replica.getVolume().getMonitor().getDelayNanos();
+        if (!isClosed && (delayNanos > 0 || isDelayPublished)) {
+            isDelayPublished = delayNanos > 0;
+            onMemberStatus(describeStatus().setDelayNanos(delayNanos).build());
+        }
+    }
+
+    private MemberStatus.Builder describeStatus() {
+        return MemberStatus.newBuilder().setMemberIndex(create.getMemberIndex()).setDurable(localProgress);
     }
 
     void failIfDecommissioned() {
@@ -100,7 +117,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
     }
 
-    void appendPackets(ByteBuf packets) {
+    void appendPackets(ByteBuf packets, boolean mayDefer) {
         int byteCount = packets.readableBytes();
         OpenReplica target = replica;
         try {
@@ -116,10 +133,17 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             return;
         }
         if (downstream != null) {
-            downstream.appendPackets(packets.retainedDuplicate());
+            downstream.appendPackets(packets.retainedDuplicate(), mayDefer);
         }
         target.recordPacket();
-        target.getStored().appendPackets(packets.retainedDuplicate(), this);
+        if (mayDefer) {
+            target.getStored().deferPackets(packets.retainedDuplicate(), this);
+            if (service.bufferLimiter.isHalfUsed()) {
+                target.getStored().endDeferral();
+            }
+        } else {
+            target.getStored().appendPackets(packets.retainedDuplicate(), this);
+        }
         if (activityPeriod != service.activityPeriod) {
             recordActivity();
         }
@@ -137,9 +161,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     }
 
     void answerProbe() {
-        MemberStatus.Builder status = MemberStatus.newBuilder()
-                .setMemberIndex(create.getMemberIndex())
-                .setDurable(localProgress);
+        if (replica != null) {
+            replica.getStored().endDeferral();
+        }
+        MemberStatus.Builder status = describeStatus();
         if (downstream != null) {
             status.setDownstreamSilenceNanos(downstream.getSilenceNanos());
             downstream.sendProbe();
@@ -150,6 +175,11 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     @Override
     public void onMemberStatus(MemberStatus status) {
         session.sendResponse(streamId, PipelineResponse.newBuilder().setMemberStatus(status));
+    }
+
+    @Override
+    public void onMemberDelay(MemberStatus status) {
+        onMemberStatus(status);
     }
 
     @Override

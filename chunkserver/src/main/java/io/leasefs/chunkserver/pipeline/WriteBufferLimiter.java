@@ -38,6 +38,11 @@ final class WriteBufferLimiter {
         return true;
     }
 
+    /** While this holds no packet is deferred, so deferred packets never pause a writer. */
+    boolean isHalfUsed() {
+        return usedBytes > limitBytes / 2;
+    }
+
     void releaseBytes(long byteCount) {
         usedBytes -= byteCount;
         if (!pausedSessions.isEmpty() && usedBytes <= limitBytes - limitBytes / 8) {

@@ -2,14 +2,19 @@ package io.leasefs.chunkserver.pipeline;
 
 import io.leasefs.protocol.wire.CommittedFlushes;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /** What the write streams record for monitoring. Confined to the server's loop. */
 public final class WriteStatistics {
+    private static final int RATE_SAMPLE_COUNT = 8;
+
     private final Long2LongOpenHashMap flushPointsByFileId = new Long2LongOpenHashMap();
     private LongConsumer flushObserver = _ -> {};
     long writtenBytes;
     long failedStreamCount;
+    private long sampledBytes;
+    private long bytesPerSecond;
 
     WriteStatistics() {}
 
@@ -20,6 +25,11 @@ public final class WriteStatistics {
 
     public long getWrittenBytes() {
         return writtenBytes;
+    }
+
+    /** Returns the mean rate of {@link #getWrittenBytes} over the last few seconds. */
+    public long getBytesPerSecond() {
+        return bytesPerSecond;
     }
 
     public long getFailedStreamCount() {
@@ -34,6 +44,13 @@ public final class WriteStatistics {
                 .fastForEach(entry -> flushes.addFileIds(entry.getLongKey()).addFlushPoints(entry.getLongValue()));
         flushPointsByFileId.clear();
         return flushes.build();
+    }
+
+    /** Must be called once per {@code interval}. */
+    void updateRate(Duration interval) {
+        long sample = (writtenBytes - sampledBytes) * 1000 / interval.toMillis();
+        bytesPerSecond += Math.floorDiv(sample - bytesPerSecond, RATE_SAMPLE_COUNT);
+        sampledBytes = writtenBytes;
     }
 
     void recordFlush(long fileId, long flushPoint, long durationNanos) {

@@ -89,7 +89,9 @@ public final class ReadService {
             throw createUnavailable(request);
         }
         return DiskTasks.submitTask(
-                volumes.getVolume(replica).getAttachedDisk().readExecutor(), loop, () -> readPackets(replica, request));
+                volumes.getVolume(replica).getScheduler().getReadExecutor(replica),
+                loop,
+                () -> readPackets(replica, request));
     }
 
     private ByteBuf readPackets(StoredReplica replica, ReadRequest request) throws IOException {

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -38,6 +39,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+    private static final int RETURNED_REPLICAS_PER_STEP = 512;
+    private static final long RETURN_STEP_INTERVAL_NANOS = 4_000_000;
 
     /** Among replicas of one chunk, which an interrupted replacement or a returning disk leaves, the greatest is kept. */
     private static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
@@ -61,6 +64,7 @@ public final class ReplicaManager {
         this.operations = new ChunkOperationQueue(loop);
         inventory.forEach(this::addLoadedReplica);
         volumes.addChangeListener(this::dropReplicasIfFailed);
+        volumes.setReturnListener(this::addReturnedReplicas);
     }
 
     /**
@@ -343,6 +347,27 @@ public final class ReplicaManager {
         return recordAnyError(replica, replica.deleteReplica());
     }
 
+    /** Adds the replicas of a disk that has returned, in steps between which the loop serves packets. */
+    private CompletableFuture<Void> addReturnedReplicas(List<StoredReplica> replicas) {
+        CompletableFuture<Void> result = completedFuture(null);
+        for (List<StoredReplica> step : Lists.partition(replicas, RETURNED_REPLICAS_PER_STEP)) {
+            result = result.thenComposeAsync(
+                    _ -> CompletableFuture.allOf(
+                            step.stream().map(this::addReturnedReplica).toArray(CompletableFuture[]::new)),
+                    task -> loop.schedule(RETURN_STEP_INTERVAL_NANOS, task));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Void> addReturnedReplica(StoredReplica replica) {
+        return operations.submitOperation(replica.getChunkId(), () -> {
+            if (!volumes.getVolume(replica).isFailed()) {
+                addLoadedReplica(replica);
+            }
+            return completedFuture(null);
+        });
+    }
+
     private void addLoadedReplica(StoredReplica replica) {
         StoredReplica existing = table.findReplica(replica.getChunkId());
         if (existing == null) {
@@ -351,6 +376,7 @@ public final class ReplicaManager {
         }
         boolean isPreferred = PREFERENCE.compare(replica, existing) > 0;
         if (isPreferred) {
+            terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), "was superseded"));
             putReplica(replica);
         }
         StoredReplica superseded = isPreferred ? existing : replica;

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -113,6 +114,16 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         }
         heartbeatActivity = activity;
         sendQueued();
+    }
+
+    /** Sends the queued changes and a heartbeat, also above the high watermark, so that later changes follow it. */
+    void sendUsageNow() {
+        if (hasReceived && !isClosed) {
+            while (!changedChunkIds.isEmpty()) {
+                sendChanges();
+            }
+            sendHeartbeat(Objects.requireNonNullElse(heartbeatActivity, ServerHeartbeat.getDefaultInstance()));
+        }
     }
 
     /** Queues {@code term_accepted}, unless this connection already has for {@code term}. */

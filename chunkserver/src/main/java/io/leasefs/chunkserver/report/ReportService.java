@@ -63,6 +63,7 @@ public final class ReportService {
         configuredAddresses = metadataAddresses;
         metadataAddresses.forEach(this::addPeer);
         table.addChangeListener(chunkId -> forEachConnection(connection -> connection.queueChange(chunkId)));
+        volumes.addHealthListener(() -> forEachConnection(ReportConnection::sendUsageNow));
         sendHeartbeats();
     }
 
@@ -100,7 +101,7 @@ public final class ReportService {
     }
 
     public ServerUsage describeUsage() {
-        return volumes.describeUsage()
+        return volumes.describeUsage(pipelineService.getStatistics().getBytesPerSecond())
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .setReplicaCount(table.getReplicaCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())

@@ -26,4 +26,7 @@ public interface ReplicaStore {
      * {@link UnsealedReplica#fenceReplica} installs it atomically; until then a restart discards it.
      */
     CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
+
+    /** Ends the store's periodic work for good, because its disk is out of service. Every future still completes. */
+    default void stopMaintenance() {}
 }

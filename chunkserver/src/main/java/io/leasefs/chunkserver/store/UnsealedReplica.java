@@ -27,6 +27,14 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
      */
     void appendPackets(ByteBuf packets, AppendListener listener);
 
+    /**
+     * Does what {@link #appendPackets} does, for packets that no flush waits for. They are written with the next packets
+     * of that method, or else at bulk priority: once 2 MiB have accumulated, after 1.5 s, or at {@link #endDeferral}.
+     */
+    void deferPackets(ByteBuf packets, AppendListener listener);
+
+    void endDeferral();
+
     /** Refuses further appends. Completes, never exceptionally, once the queued ones are durable or have failed. */
     CompletableFuture<Void> stopAppends();
 

@@ -1,6 +1,9 @@
 package io.leasefs.chunkserver.volume;
 
+import io.leasefs.chunkserver.disk.DiskScheduler;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.RevocableDisk;
+import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -14,22 +17,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One disk in use: its store, its free space, its health and its copy of the server's state.
+ * One period of a disk's service: its store, its free space, its health and its copy of the server's state.
  *
- * <p>An I/O error fails only the replica that it hit. The disk fails, until the next start, when its state file
- * disappears or cannot be read and rewritten in {@link #MAX_FAILED_CHECK_COUNT} consecutive checks.
+ * <p>An I/O error fails only the replica that it hit. The volume fails when its state file disappears, when it cannot
+ * be rewritten in {@link #MAX_FAILED_CHECK_COUNT} consecutive checks, or when writes hang for {@link #MAX_STALL}. A
+ * failed volume stays failed; a {@link VolumeRestorer} replaces it.
  */
 public final class Volume {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
+    private static final String STATE_PATH = "state";
     private static final int MAX_FAILED_CHECK_COUNT = 10;
+    private static final Duration MAX_STALL = Duration.ofSeconds(60);
+
+    /** A disk without a write for this long gets a sync, so that a hang is noticed on an idle server too. */
+    private static final long MAX_IDLE_NANOS = Duration.ofMillis(750).toNanos();
+
     private static final long MAX_RESERVE_BYTES = 1L << 30;
     private static final int RESERVE_DIVISOR = 20;
     private static final int EARLY_CHECK_DIVISOR = 16;
@@ -37,28 +48,71 @@ public final class Volume {
     private record Space(long capacityBytes, long freeBytes) {}
 
     private final EventLoop loop;
-    private final AttachedDisk attachedDisk;
+    private final AttachedDisk device;
+    private final ReplicaStores stores;
     private final Consumer<Volume> changeListener;
+    private final Runnable healthListener;
+    private final RevocableDisk revocableDisk;
+    private final DiskScheduler scheduler;
+    private final WriteMonitor monitor;
+    private final AttachedDisk attachedDisk;
+    private final Executor measuredExecutor;
+    private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
     private volatile @Nullable ReplicaStore store;
     private @Nullable ServerState requestedState;
     private @Nullable ServerState durableState;
     private Space space = new Space(0, 0);
     private long chargedBytes;
+    private long lastWriteNanos;
+    private boolean isLoading;
     private boolean isChecking;
     private boolean needsWriteCheck;
     private int failedCheckCount;
     private boolean isFailed;
 
-    /** @param changeListener runs when the durable state changes and when the disk fails */
-    Volume(EventLoop loop, AttachedDisk attachedDisk, Consumer<Volume> changeListener) {
+    /**
+     * Creates a volume that is not loaded.
+     *
+     * @param changeListener runs when the durable state changes and when the volume fails
+     * @param healthListener runs when the disk becomes, or ceases to be, slow or hung
+     */
+    Volume(
+            EventLoop loop,
+            AttachedDisk device,
+            ReplicaStores stores,
+            Consumer<Volume> changeListener,
+            Runnable healthListener) {
         this.loop = loop;
-        this.attachedDisk = attachedDisk;
+        this.device = device;
+        this.stores = stores;
         this.changeListener = changeListener;
+        this.healthListener = healthListener;
+        this.revocableDisk = new RevocableDisk(device.disk());
+        this.scheduler = new DiskScheduler(device, loop::getNanoTime);
+        this.monitor = new WriteMonitor(loop, this::handleHealthChange);
+        AttachedDisk scheduledDisk = scheduler.attachDisk(revocableDisk);
+        this.measuredExecutor = monitor.measureWrites(scheduledDisk.writeExecutor());
+        Executor writeExecutor = task -> {
+            lastWriteNanos = loop.getNanoTime();
+            // Loading is one long task, and says nothing about the disk's speed.
+            (isLoading ? scheduledDisk.writeExecutor() : measuredExecutor).execute(task);
+        };
+        this.attachedDisk = new AttachedDisk(
+                revocableDisk, writeExecutor, scheduledDisk.readExecutor(), scheduledDisk.backgroundExecutor());
     }
 
     /** Any thread may call it. */
     public AttachedDisk getAttachedDisk() {
         return attachedDisk;
+    }
+
+    /** Any thread may call it. */
+    public DiskScheduler getScheduler() {
+        return scheduler;
+    }
+
+    public WriteMonitor getMonitor() {
+        return monitor;
     }
 
     /** Valid once the volume is loaded. Any thread may call it. */
@@ -71,10 +125,45 @@ public final class Volume {
         return replica.getStore().equals(store);
     }
 
-    CompletableFuture<List<StoredReplica>> loadReplicas(ReplicaStores stores) {
-        return stores.openStore(attachedDisk).thenCompose(openedStore -> {
-            store = openedStore;
-            return openedStore.loadReplicas();
+    /** Writes {@code state}, which shows that the disk works. The result fails if the volume does. */
+    CompletableFuture<Void> storeFirstState(ServerState state) {
+        storeState(state);
+        return firstCheck;
+    }
+
+    /** Returns the inventory. If that fails, the volume has failed too. */
+    CompletableFuture<List<StoredReplica>> loadReplicas() {
+        isLoading = true;
+        return stores.openStore(attachedDisk)
+                .thenCompose(openedStore -> {
+                    store = openedStore;
+                    return openedStore.loadReplicas();
+                })
+                .thenCompose(replicas -> isFailed
+                        ? CompletableFuture.failedFuture(
+                                new IOException("disk " + getName() + " failed while it was loaded"))
+                        : CompletableFuture.completedFuture(replicas))
+                .whenComplete((_, error) -> {
+                    isLoading = false;
+                    if (error != null) {
+                        markFailed(DiskTasks.unwrapIoException(error));
+                    }
+                });
+    }
+
+    /** Waits for the running tasks of this failed volume, and then gives up everything that it holds of the disk. */
+    CompletableFuture<Void> releaseDisk() {
+        if (isChecking || isLoading || !scheduler.isIdle()) {
+            var timer = new CompletableFuture<Void>();
+            loop.schedule(CHECK_INTERVAL.toNanos(), () -> timer.complete(null));
+            return timer.thenCompose(_ -> releaseDisk());
+        }
+        if (store != null) {
+            store.stopMaintenance();
+        }
+        return DiskTasks.submitAction(device.writeExecutor(), loop, () -> {
+            revocableDisk.closeOpenFiles();
+            device.disk().unlockDirectory();
         });
     }
 
@@ -134,23 +223,34 @@ public final class Volume {
     }
 
     void markFailed(IOException cause) {
-        LOG.error("Disk {} is out of service: {}", getName(), cause.toString());
-        isFailed = true;
-        changeListener.accept(this);
+        if (!isFailed) {
+            LOG.error("Disk {} is out of service: {}", getName(), cause.toString());
+            isFailed = true;
+            revocableDisk.revokeAccess();
+            changeListener.accept(this);
+            firstCheck.completeExceptionally(cause);
+        }
     }
 
     void startCheck() {
         ServerState state = requestedState;
+        if (monitor.getStallNanos() >= MAX_STALL.toNanos()) {
+            markFailed(new IOException("no write has completed for " + MAX_STALL.toSeconds() + " s"));
+        }
         if (isChecking || isFailed || state == null) {
             return;
         }
         isChecking = true;
-        boolean writesState = needsWriteCheck || !state.equals(durableState);
+        // A slow disk gets no packets, so only these writes can show that it has recovered.
+        boolean writesState = needsWriteCheck || monitor.isSlow() || !state.equals(durableState);
+        boolean isIdle = loop.getNanoTime() - lastWriteNanos >= MAX_IDLE_NANOS;
         needsWriteCheck = false;
+        Executor executor =
+                writesState || isIdle ? attachedDisk.writeExecutor() : monitor.watchChecks(device.writeExecutor());
         long measuredBytes = chargedBytes;
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> checkDisk(state, writesState)),
+                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, writesState, isIdle)),
                 newSpace -> {
                     chargedBytes -= measuredBytes;
                     completeCheck(state, newSpace);
@@ -158,12 +258,13 @@ public final class Volume {
                 this::failCheck);
     }
 
-    private Space checkDisk(ServerState state, boolean writesState) throws IOException {
+    private Space checkDisk(ServerState state, boolean writesState, boolean isIdle) throws IOException {
         Disk disk = attachedDisk.disk();
-        if (StateFile.readState(disk).storageId() != state.storageId()) {
-            throw new IOException("the disk now has another storage id");
-        }
+        device.disk().checkDevice(STATE_PATH, isIdle && !writesState);
         if (writesState) {
+            if (StateFile.readState(disk).storageId() != state.storageId()) {
+                throw new IOException("the disk now has another storage id");
+            }
             StateFile.writeState(disk, state);
         }
         return new Space(disk.getCapacityBytes(), disk.getAvailableBytes());
@@ -176,20 +277,29 @@ public final class Volume {
         if (!state.equals(requestedState)) {
             startCheck();
         }
-        if (!state.equals(durableState)) {
+        if (!isFailed && !state.equals(durableState)) {
             durableState = state;
             changeListener.accept(this);
+            firstCheck.complete(null);
+        }
+    }
+
+    private void handleHealthChange() {
+        scheduler.setWritesHung(monitor.isHung());
+        if (!isFailed) {
+            LOG.info("Disk {} is {}", getName(), monitor.isHung() ? "hung" : monitor.isSlow() ? "slow" : "fast again");
+            healthListener.run();
         }
     }
 
     private void failCheck(IOException error) {
         isChecking = false;
         needsWriteCheck = true;
-        if (isFailed || error instanceof ResourceLimitException) {
-            return;
-        }
-        if (++failedCheckCount >= MAX_FAILED_CHECK_COUNT || error instanceof NoSuchFileException) {
+        if (error instanceof NoSuchFileException
+                || (!(error instanceof ResourceLimitException) && ++failedCheckCount >= MAX_FAILED_CHECK_COUNT)) {
             markFailed(error);
+        } else if (!firstCheck.isDone()) {
+            loop.schedule(CHECK_INTERVAL.toNanos(), this::startCheck);
         }
     }
 }

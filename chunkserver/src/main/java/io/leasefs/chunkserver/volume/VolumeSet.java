@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -11,10 +12,12 @@ import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +29,59 @@ public final class VolumeSet {
     /** The checks between two writes of a seen position that rose within one term. */
     private static final int CHECKS_PER_POSITION_WRITE = 20;
 
+    /** A start waits this long for the state file of a disk, unless no disk has answered. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Takes over the inventory of a disk that has returned. */
+    public interface ReturnListener {
+        /** The result completes once the replicas are in the table. */
+        CompletableFuture<Void> addReplicas(List<StoredReplica> replicas);
+    }
+
     private final EventLoop loop;
     private final ReplicaStores stores;
-    private final List<Volume> volumes;
+
+    /** One per disk, as are the restorers. */
+    private final List<Volume> volumes = new CopyOnWriteArrayList<>();
+
+    private final List<VolumeRestorer> restorers = new ArrayList<>();
     private final List<Consumer<Volume>> changeListeners = new ArrayList<>();
-    private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
+    private final List<Runnable> healthListeners = new ArrayList<>();
+    private ReturnListener returnListener = _ -> CompletableFuture.completedFuture(null);
+
+    /** Stands in for every volume that was replaced, whose replicas a late callback may still name. */
+    private volatile @Nullable Volume replacedVolume;
+
     private @Nullable ServerState state;
+    private boolean isStarted;
+    private long startNanos;
     private long checkCount;
     private int lastVolumeIndex;
+
+    /** The disks that are in service again, and whose replicas are not all in the table yet. */
+    private int returningCount;
 
     public VolumeSet(EventLoop loop, List<AttachedDisk> disks, ReplicaStores stores) {
         this.stores = stores;
         this.loop = loop;
-        this.volumes = disks.stream()
-                .map(disk -> new Volume(loop, disk, this::handleChange))
-                .toList();
+        for (AttachedDisk disk : disks) {
+            volumes.add(createVolume(disk));
+            restorers.add(new VolumeRestorer(loop, this, disk));
+        }
     }
 
     /** Adds a listener that runs when a volume's durable state changes and when a volume fails. */
     public void addChangeListener(Consumer<Volume> listener) {
         changeListeners.add(listener);
+    }
+
+    /** Adds a listener for a disk that fails, or starts or ceases to be slow or hung. It precedes change listeners. */
+    public void addHealthListener(Runnable listener) {
+        healthListeners.add(listener);
+    }
+
+    public void setReturnListener(ReturnListener listener) {
+        returnListener = listener;
     }
 
     /** Returns the replicas of all usable disks. Fails if there is no such disk, or one belongs to another server. */
@@ -54,13 +90,16 @@ public final class VolumeSet {
                 .map(Volume::getAttachedDisk)
                 .map(disk -> DiskTasks.submitTask(disk.writeExecutor(), loop, () -> StateFile.readState(disk.disk())))
                 .toList();
-        return waitForAll(reads).thenCompose(_ -> {
+        return waitForDisks(reads).thenCompose(_ -> {
             try {
                 mergeDiskStates(clusterId, reads);
             } catch (IOException e) {
                 return CompletableFuture.failedFuture(e);
             }
-            return loadInventories();
+            return waitForDisks(volumes.stream()
+                            .map(volume -> volume.storeFirstState(getState()))
+                            .toList())
+                    .thenCompose(_ -> loadInventories());
         });
     }
 
@@ -97,19 +136,42 @@ public final class VolumeSet {
 
     /** Returns whether a configured disk is out of service. It may return with replicas that the server now lacks. */
     public boolean hasOfflineDisk() {
-        return volumes.stream().anyMatch(Volume::isFailed);
+        return returningCount > 0 || volumes.stream().anyMatch(Volume::isFailed);
     }
 
-    /** Picks, in rotation, a healthy volume that has {@code requiredBytes} available. It charges nothing. */
+    public boolean hasSlowDisk() {
+        return volumes.stream()
+                .anyMatch(volume -> !volume.isFailed() && volume.getMonitor().isSlow());
+    }
+
+    /** Returns the delay of the fastest disk with space, which is 0 unless all of them are slow. */
+    public long getMinDelayNanos() {
+        return listWritableVolumes().stream()
+                .mapToLong(volume -> volume.getMonitor().getDelayNanos())
+                .min()
+                .orElse(0);
+    }
+
+    /**
+     * Picks, in rotation, a healthy volume that has {@code requiredBytes} available. It takes a slow one only if there is
+     * no other, and never a hung one. It charges nothing.
+     */
     public Volume selectVolume(long requiredBytes) throws LeaseFsException {
+        Volume slowVolume = null;
         for (int attempt = 0; attempt < volumes.size(); attempt++) {
             lastVolumeIndex = (lastVolumeIndex + 1) % volumes.size();
             Volume volume = volumes.get(lastVolumeIndex);
-            if (volume.isHealthy() && volume.getAvailableBytes() >= Math.max(requiredBytes, 1)) {
-                return volume;
+            if (acceptsReplicas(volume) && volume.getAvailableBytes() >= Math.max(requiredBytes, 1)) {
+                if (!volume.getMonitor().isSlow()) {
+                    return volume;
+                }
+                slowVolume = volume;
             }
         }
-        throw volumes.stream().anyMatch(Volume::isHealthy)
+        if (slowVolume != null) {
+            return slowVolume;
+        }
+        throw volumes.stream().anyMatch(VolumeSet::acceptsReplicas)
                 ? LeaseFsException.create(ErrorCode.NO_SPACE, "no disk has %d bytes available", requiredBytes)
                 : LeaseFsException.create(ErrorCode.IO_ERROR, "the server has no working disk");
     }
@@ -121,23 +183,65 @@ public final class VolumeSet {
                 return volume;
             }
         }
-        throw new IllegalArgumentException("the replica of chunk " + replica.getChunkId() + " is on no volume");
+        return Objects.requireNonNull(replacedVolume, "the replica is on no volume");
     }
 
-    /** Returns a builder with the space figures and the failed disks. */
-    public ServerUsage.Builder describeUsage() {
-        ServerUsage.Builder usage = ServerUsage.newBuilder();
-        for (Volume volume : volumes) {
+    /** Returns a builder with the figures of the disks, which together receive {@code writeBytesPerSecond}. */
+    public ServerUsage.Builder describeUsage(long writeBytesPerSecond) {
+        ServerUsage.Builder usage = ServerUsage.newBuilder().setUptimeNanos(loop.getNanoTime() - startNanos);
+        for (int index = 0; index < volumes.size(); index++) {
+            Volume volume = volumes.get(index);
             if (volume.isFailed()) {
+                long outageNanos = restorers.get(index).getOutageNanos();
+                if (!usage.hasDiskOfflineNanos() || outageNanos < usage.getDiskOfflineNanos()) {
+                    usage.setDiskOfflineNanos(outageNanos);
+                }
                 usage.addFailedDisks(volume.getName());
-            } else if (volume.isHealthy()) {
-                // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
+            } else if (volume.getMonitor().isHung()) {
+                usage.addHungDisks(volume.getName());
+            }
+            // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
+            if (volume.isHealthy()) {
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
                         .setUsedBytes(usage.getUsedBytes() + volume.getUsedBytes())
                         .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes());
             }
         }
+        List<WriteMonitor> monitors =
+                listWritableVolumes().stream().map(Volume::getMonitor).toList();
+        if (!monitors.isEmpty()) {
+            usage.setIsSlow(monitors.stream().allMatch(WriteMonitor::isSlow))
+                    .setIsHung(monitors.stream().allMatch(WriteMonitor::isHung))
+                    .setWriteLatencyNanos(monitors.stream()
+                            .mapToLong(WriteMonitor::getMeanLatencyNanos)
+                            .min()
+                            .orElseThrow())
+                    .setWriteBytesPerSecond(writeBytesPerSecond / monitors.size());
+        }
         return usage;
+    }
+
+    Volume createVolume(AttachedDisk device) {
+        return new Volume(loop, device, stores, this::handleChange, this::notifyHealthListeners);
+    }
+
+    /** Puts the loaded {@code volume}, which holds {@code replicas}, in the position of {@code failedVolume}. */
+    void replaceVolume(Volume failedVolume, Volume volume, List<StoredReplica> replicas) {
+        replacedVolume = failedVolume;
+        volumes.set(volumes.indexOf(failedVolume), volume);
+        volume.storeState(getState());
+        returningCount++;
+        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningCount--);
+    }
+
+    private static boolean acceptsReplicas(Volume volume) {
+        return volume.isHealthy() && !volume.getMonitor().isHung();
+    }
+
+    private List<Volume> listWritableVolumes() {
+        return volumes.stream()
+                .filter(volume -> volume.isHealthy() && volume.getAvailableBytes() > 0)
+                .toList();
     }
 
     private void mergeDiskStates(String clusterId, List<CompletableFuture<ServerState>> reads) throws IOException {
@@ -145,7 +249,9 @@ public final class VolumeSet {
         for (int index = 0; index < volumes.size(); index++) {
             Volume volume = volumes.get(index);
             CompletableFuture<ServerState> read = reads.get(index);
-            if (read.isCompletedExceptionally()) {
+            if (!read.isDone()) {
+                volume.markFailed(createStartTimeout());
+            } else if (read.isCompletedExceptionally()) {
                 lastError = read.exceptionNow() instanceof NoSuchFileException
                         ? new IOException("data directory " + volume.getName() + " is not formatted")
                         : DiskTasks.unwrapIoException(read.exceptionNow());
@@ -162,26 +268,24 @@ public final class VolumeSet {
 
     private CompletableFuture<List<StoredReplica>> loadInventories() {
         List<StoredReplica> replicas = new ArrayList<>();
-        CompletableFuture<?>[] loads = volumes.stream()
-                .filter(volume -> !volume.isFailed())
-                .map(volume -> volume.loadReplicas(stores)
-                        .thenAccept(replicas::addAll)
-                        .exceptionally(error -> {
-                            volume.markFailed(DiskTasks.unwrapIoException(error));
-                            return null;
-                        }))
-                .toArray(CompletableFuture[]::new);
-        return CompletableFuture.allOf(loads)
-                .thenCompose(_ -> {
-                    runChecks();
-                    return firstCheck;
-                })
-                .thenCompose(_ -> {
-                    replicas.removeIf(replica -> getVolume(replica).isFailed());
-                    return volumes.stream().allMatch(Volume::isFailed)
-                            ? CompletableFuture.failedFuture(new IOException("no data directory is usable"))
-                            : CompletableFuture.completedFuture(replicas);
-                });
+        List<CompletableFuture<Void>> loads = new ArrayList<>();
+        for (Volume volume : volumes) {
+            if (volume.getDurableState() == null) {
+                volume.markFailed(createStartTimeout());
+            } else {
+                loads.add(volume.loadReplicas().thenAccept(replicas::addAll));
+            }
+        }
+        return waitForAll(loads).thenCompose(_ -> {
+            if (volumes.stream().allMatch(Volume::isFailed)) {
+                return CompletableFuture.failedFuture(new IOException("no data directory is usable"));
+            }
+            isStarted = true;
+            startNanos = loop.getNanoTime();
+            volumes.stream().filter(Volume::isFailed).forEach(this::handleChange);
+            runChecks();
+            return CompletableFuture.completedFuture(replicas);
+        });
     }
 
     private void runChecks() {
@@ -193,11 +297,34 @@ public final class VolumeSet {
         }
     }
 
-    private void handleChange(Volume changedVolume) {
-        changeListeners.forEach(listener -> listener.accept(changedVolume));
-        if (volumes.stream().allMatch(volume -> volume.isFailed() || volume.getDurableState() != null)) {
-            firstCheck.complete(null);
+    /** Ignores a volume that a restorer is still loading. */
+    private void handleChange(Volume volume) {
+        int index = volumes.indexOf(volume);
+        if (!isStarted || index < 0) {
+            return;
         }
+        if (volume.isFailed()) {
+            restorers.get(index).restoreVolume(volume);
+            // The leader must learn that the disk may return before it learns that the replicas are gone.
+            notifyHealthListeners();
+        }
+        changeListeners.forEach(listener -> listener.accept(volume));
+    }
+
+    private void notifyHealthListeners() {
+        healthListeners.forEach(Runnable::run);
+    }
+
+    /** Completes once all of {@code futures} have, or {@link #START_TIMEOUT} after the first one has succeeded. */
+    private CompletableFuture<Void> waitForDisks(List<? extends CompletableFuture<?>> futures) {
+        CompletableFuture<Void> result = waitForAll(futures);
+        futures.forEach(
+                future -> future.thenRun(() -> loop.schedule(START_TIMEOUT.toNanos(), () -> result.complete(null))));
+        return result;
+    }
+
+    private static IOException createStartTimeout() {
+        return new IOException("the disk has not answered for " + START_TIMEOUT.toSeconds() + " s");
     }
 
     /** Completes normally once every future has completed in any way. */

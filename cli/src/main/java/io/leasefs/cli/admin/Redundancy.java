@@ -29,6 +29,13 @@ final class Redundancy {
         } else if (!storage.getIsViewComplete()) {
             problems.add("the leader's view is incomplete");
         }
+        List<String> hungNames = storage.getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE && server.getHungDisksCount() > 0)
+                .map(ChunkServerStatus::getName)
+                .toList();
+        if (!hungNames.isEmpty()) {
+            problems.add("chunk servers %s have a hung disk".formatted(hungNames));
+        }
         long chunkCount = storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount();
         if (chunkCount > 0) {
             problems.add(chunkCount + " chunks lack three current replicas");

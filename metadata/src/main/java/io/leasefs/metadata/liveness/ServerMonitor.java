@@ -216,6 +216,7 @@ public final class ServerMonitor {
                 .setAvailableBytes(usage.getAvailableBytes())
                 .setReplicaCount(usage.getReplicaCount())
                 .addAllFailedDisks(usage.getFailedDisksList())
+                .addAllHungDisks(usage.getHungDisksList())
                 .build();
     }
 }

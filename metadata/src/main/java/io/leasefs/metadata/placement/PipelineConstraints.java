@@ -14,8 +14,10 @@ import java.util.function.LongFunction;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
-    private static final int SUSPECT_PENALTY = 32;
-    private static final int DOMAIN_IN_PIPELINE_PENALTY = 16;
+    private static final int HUNG_PENALTY = 128;
+    private static final int SUSPECT_PENALTY = 64;
+    private static final int DOMAIN_IN_PIPELINE_PENALTY = 32;
+    private static final int SLOW_PENALTY = 16;
     private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 8;
     private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 4;
     private static final int DOMAIN_IN_ALL_PIPELINES_PENALTY = 2;
@@ -63,6 +65,8 @@ final class PipelineConstraints {
             }
         }
         return penalty
+                + (candidate.isHung() ? HUNG_PENALTY : 0)
+                + (candidate.isSlow() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)
                 + (commonIds.contains(storageId) ? SERVER_IN_ALL_PIPELINES_PENALTY : 0)
                 + (lastPipelineIds.contains(storageId) ? SERVER_IN_LAST_PIPELINE_PENALTY : 0)

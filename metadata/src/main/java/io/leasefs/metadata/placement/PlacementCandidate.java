@@ -6,8 +6,14 @@ public interface PlacementCandidate {
 
     String getFailureDomain();
 
-    /** Returns the number of replicas that the server receives or was assigned since its last heartbeat. */
-    long getWriteLoad();
+    /** Returns the load on the server's disks, in units of one open replica. See {@link WriteLoads}. */
+    double getWriteLoad();
+
+    /** Returns whether the server reports that every disk with space is slow or hung. */
+    boolean isSlow();
+
+    /** Returns whether the server reports that every disk with space is hung. */
+    boolean isHung();
 
     /** Returns the available share of the server's capacity, from 0 to 1. */
     double getAvailableFraction();

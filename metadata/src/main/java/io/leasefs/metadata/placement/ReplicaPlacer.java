@@ -78,13 +78,14 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
             RandomGenerator random) {
         return pool.selectCandidate(random, candidate -> {
             if (holders.contains(candidate)
+                    || candidate.isHung()
                     || countInDomain(holders, candidate) >= Protocols.REPLICA_COUNT
                     || !isAllowed.test(candidate)) {
                 return CandidatePool.EXCLUDED;
             }
             return (isSuspect.test(candidate) ? 2 * (holders.size() + 1) : 0)
                     + 2 * countInDomain(holders, candidate)
-                    + (isBusy.test(candidate) ? 1 : 0);
+                    + (isBusy.test(candidate) || candidate.isSlow() ? 1 : 0);
         });
     }
 

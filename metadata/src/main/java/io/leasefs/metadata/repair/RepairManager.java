@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final LocationSweeper sweeper;
+    private final Duration offlineDiskTimeout;
     private final RepairQueue queue = new RepairQueue(QUEUE_LEVEL_CAPACITY);
     private final DeletedFileQueue deletedFiles;
     private final PendingDeletes deletes;
@@ -53,7 +55,12 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private boolean isClosed;
 
     public RepairManager(
-            LeaderScope scope, BooleanSupplier isViewComplete, LocationSweeper sweeper, CopyScheduler copies) {
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            LocationSweeper sweeper,
+            CopyScheduler copies,
+            Duration offlineDiskTimeout) {
+        this.offlineDiskTimeout = offlineDiskTimeout;
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
@@ -219,10 +226,15 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
+    /**
+     * A disk that went offline gets the time to return that a silent server gets. Nobody knows which replicas it holds,
+     * so every chunk that lacks only one replica waits.
+     */
     private void visitQueue(int maxChunksPerLevel) {
+        boolean awaitsDisk = scope.directory().hasRecentlyOfflineDisk(offlineDiskTimeout);
         for (int level = 0; level <= RepairQueue.WATCH_LEVEL; level++) {
             for (ChunkId chunkId : queue.rotateChunks(level, maxChunksPerLevel)) {
-                reconciler.reconcileChunk(chunkId, true);
+                reconciler.reconcileChunk(chunkId, !awaitsDisk || level != Protocols.REPLICA_COUNT - 1);
             }
         }
     }

@@ -7,10 +7,13 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
@@ -18,6 +21,7 @@ public final class ServerDirectory {
     final SlotTable slots;
 
     private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<ServerState> serversWithOfflineDisk = new LinkedHashSet<>();
     private final ChunkServerTable registrations;
     private final long chunkSizeBytes;
 
@@ -52,6 +56,12 @@ public final class ServerDirectory {
                 .map(ServerState::getStream)
                 .filter(stream -> stream.isOpen && stream.isReportComplete)
                 .count();
+    }
+
+    /** Returns whether a responsive server has a disk that has been out of service for less than {@code timeout}. */
+    public boolean hasRecentlyOfflineDisk(Duration timeout) {
+        return serversWithOfflineDisk.stream()
+                .anyMatch(server -> server.isResponsive && server.usage.getDiskOfflineNanos() < timeout.toNanos());
     }
 
     public boolean hasSpace(ServerState server) {
@@ -139,6 +149,11 @@ public final class ServerDirectory {
         boolean hadSpace = hasSpace(server);
         server.usage = usage;
         server.assignedReplicaCount = 0;
+        if (usage.hasDiskOfflineNanos()) {
+            serversWithOfflineDisk.add(server);
+        } else {
+            serversWithOfflineDisk.remove(server);
+        }
         if (hadSpace != hasSpace(server)) {
             invalidateCaches();
         }
@@ -175,6 +190,7 @@ public final class ServerDirectory {
             responsiveMemberSlots = null;
             if (server.streams.isEmpty()) {
                 iterator.remove();
+                serversWithOfflineDisk.remove(server);
             }
         }
     }

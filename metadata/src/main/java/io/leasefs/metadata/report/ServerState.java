@@ -2,6 +2,7 @@ package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.placement.PlacementCandidate;
+import io.leasefs.metadata.placement.WriteLoads;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
@@ -86,8 +87,18 @@ public final class ServerState implements PlacementCandidate {
     }
 
     @Override
-    public long getWriteLoad() {
-        return Integer.toUnsignedLong(usage.getReceivingReplicaCount()) + assignedReplicaCount;
+    public double getWriteLoad() {
+        return WriteLoads.computeLoad(usage, assignedReplicaCount);
+    }
+
+    @Override
+    public boolean isSlow() {
+        return usage.getIsSlow();
+    }
+
+    @Override
+    public boolean isHung() {
+        return usage.getIsHung();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.util.List;
+import java.util.function.Function;
 
 /** Derives the alerts about disks and space from the chunk servers of a status. */
 final class CapacityAlerts {
@@ -16,15 +17,21 @@ final class CapacityAlerts {
         List<ChunkServerStatus> liveServers = status.getStorage().getServersList().stream()
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
                 .toList();
-        List<String> failedDisks = liveServers.stream()
-                .flatMap(server -> server.getFailedDisksList().stream().map(disk -> disk + " of " + server.getName()))
-                .toList();
+        List<String> failedDisks = listDisks(status, ChunkServerStatus::getFailedDisksList);
         if (!failedDisks.isEmpty()) {
             status.addAlerts(createAlert(
                     "disk_failed",
                     "These disks are out of service: " + joinNames(failedDisks) + ".",
-                    "Their replicas are being replaced. Replace each disk, and restart its server with"
+                    "A disk that returns is taken back, and otherwise its replicas are replaced after the dead-server"
+                            + " timeout. Mount each disk, or replace it and restart its server with"
                             + " `leasefs chunk-server --format`."));
+        }
+        List<String> hungDisks = listDisks(status, ChunkServerStatus::getHungDisksList);
+        if (!hungDisks.isEmpty()) {
+            status.addAlerts(createAlert(
+                    "disk_hung",
+                    "Writes do not complete on these disks: " + joinNames(hungDisks) + ".",
+                    "They get no new chunks, and are taken out of service after 60 s. Check the kernel's log."));
         }
         long writableCount = liveServers.stream()
                 .filter(server -> server.getAvailableBytes() >= chunkSizeBytes)
@@ -36,5 +43,15 @@ final class CapacityAlerts {
                             .formatted(writableCount, Protocols.REPLICA_COUNT),
                     "Delete files with `leasefs rm`, or add chunk servers."));
         }
+    }
+
+    /** A server with a hung disk may be unable to accept a term, and so stay in the state REPORTING. */
+    private static List<String> listDisks(
+            ClusterStatus.Builder status, Function<ChunkServerStatus, List<String>> diskSelector) {
+        return status.getStorage().getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE
+                        || server.getState() == ChunkServerStatus.State.REPORTING)
+                .flatMap(server -> diskSelector.apply(server).stream().map(disk -> disk + " of " + server.getName()))
+                .toList();
     }
 }

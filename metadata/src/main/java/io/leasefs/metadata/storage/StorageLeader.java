@@ -81,7 +81,7 @@ final class StorageLeader implements ReportListener {
                 context::proposeEdit);
         monitor = new ServerMonitor(scope, settings);
         copies = new CopyScheduler(scope);
-        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
+        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies, settings.deadServerTimeout());
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
         flushTracker = new FlushTracker(loop, state);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());

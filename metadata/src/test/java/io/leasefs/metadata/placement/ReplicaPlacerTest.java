@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.ServerUsage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,6 +111,41 @@ class ReplicaPlacerTest {
     }
 
     @Test
+    void avoidsSlowServerUnlessItsDomainIsNeededAndHungServerAlways() {
+        List<Server> servers = createServers(4, index -> "rack-" + index % 3);
+        ServerUsage slowUsage = ServerUsage.newBuilder().setIsSlow(true).build();
+        servers.get(0).usage = slowUsage;
+        servers.get(1).usage = slowUsage;
+        assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
+                .containsExactlyInAnyOrderElementsOf(servers.subList(1, 4));
+
+        servers.get(1).usage = slowUsage.toBuilder().setIsHung(true).build();
+        assertThat(placePipeline(servers, AllocatePipeline.newBuilder().addSuspectStorageIds(1)))
+                .doesNotContain(servers.get(1));
+        assertThat(new ReplicaPlacer<>(servers)
+                        .placeCopy(List.of(), servers.get(1)::equals, _ -> false, _ -> false, random))
+                .isNull();
+    }
+
+    @Test
+    void assignsLessToServersWithMoreBytesMoreLatencyOrLessUptime() {
+        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        servers.get(0).usage =
+                ServerUsage.newBuilder().setWriteBytesPerSecond(40_000_000).build();
+        servers.get(1).usage =
+                ServerUsage.newBuilder().setWriteLatencyNanos(80_000_000).build();
+        servers.get(2).usage =
+                ServerUsage.newBuilder().setUptimeNanos(1_000_000_000).build();
+
+        collectLinks(servers, 4000);
+
+        assertThat(servers.get(0).writeLoad).isBetween(10, 30);
+        assertThat(servers.get(1).writeLoad).isBetween(10, 20);
+        assertThat(servers.get(2).writeLoad).isBetween(3, 9);
+        assertThat(servers.subList(3, 200)).allMatch(server -> server.writeLoad > 45);
+    }
+
+    @Test
     void reusesFewConnectionsEvenAfterLossOfDomain() {
         List<Server> servers = createServers(200, index -> "rack-" + index % 20);
         Set<List<Server>> links = collectLinks(servers, 4000);
@@ -195,7 +231,8 @@ class ReplicaPlacerTest {
     private static final class Server implements PlacementCandidate {
         final long storageId;
         final String domain;
-        long writeLoad;
+        int writeLoad;
+        ServerUsage usage = ServerUsage.getDefaultInstance();
         double availableFraction = 1;
 
         Server(long storageId, String domain) {
@@ -214,8 +251,18 @@ class ReplicaPlacerTest {
         }
 
         @Override
-        public long getWriteLoad() {
-            return writeLoad;
+        public double getWriteLoad() {
+            return WriteLoads.computeLoad(usage, writeLoad);
+        }
+
+        @Override
+        public boolean isSlow() {
+            return usage.getIsSlow();
+        }
+
+        @Override
+        public boolean isHung() {
+            return usage.getIsHung();
         }
 
         @Override

@@ -58,6 +58,20 @@ public interface Disk {
     /** Makes the completed creations, renames and deletions in a directory durable. */
     void syncDirectory(String path) throws IOException;
 
+    /** Keeps other processes out of the data directory, until {@link #unlockDirectory}. */
+    default void lockDirectory() throws IOException {}
+
+    /** Releases the lock and every cached file, so that the file system can be unmounted. */
+    default void unlockDirectory() {}
+
+    /**
+     * Verifies, without a change, that the file at {@code path} exists and that the data directory is the one that was
+     * locked. If {@code waitsForDevice}, it also waits for the device to flush its cache.
+     */
+    default void checkDevice(String path, boolean waitsForDevice) throws IOException {
+        openFile(path).close();
+    }
+
     long getCapacityBytes() throws IOException;
 
     long getAvailableBytes() throws IOException;

@@ -54,7 +54,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     }
 
     @Override
-    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets) {
+    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
         return DiskTasks.submitAction(appendExecutor, store.loop, () -> {
             DiskFile file = appendFile != null ? appendFile : store.disk.openFile(getPath());
             if (appendFile == null && store.openFilePermits.tryAcquire()) {

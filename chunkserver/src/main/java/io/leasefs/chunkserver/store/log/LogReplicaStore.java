@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.log;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.StoppableLoop;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -38,6 +39,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private static final int MIN_SEGMENTS_PER_CHECKPOINT = 2;
 
     private final EventLoop loop;
+    private final StoppableLoop maintenanceLoop;
     private final ByteBufAllocator allocator;
     private final AttachedDisk attachedDisk;
     private final long maxSegmentBytes;
@@ -50,6 +52,7 @@ public final class LogReplicaStore implements ReplicaStore {
             EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, long maxSegmentBytes) {
         this.maxSegmentBytes = maxSegmentBytes;
         this.loop = loop;
+        this.maintenanceLoop = new StoppableLoop(loop);
         this.allocator = allocator;
         this.attachedDisk = attachedDisk;
     }
@@ -96,6 +99,11 @@ public final class LogReplicaStore implements ReplicaStore {
         return CompletableFuture.completedFuture(new UnsealedLogReplica(this, serialNumber, header, true));
     }
 
+    @Override
+    public void stopMaintenance() {
+        maintenanceLoop.stopTimers();
+    }
+
     OpenLog getLog() {
         return requireNonNull(log, "the store is not loaded");
     }
@@ -127,7 +135,7 @@ public final class LogReplicaStore implements ReplicaStore {
         long segmentBytes = spare.segmentBytes();
         var writer = new LogWriter(loop, attachedDisk, loadedLog.format(), catalog, loadedLog.nextSegment(), spare);
         var openLog = new OpenLog(
-                loop,
+                maintenanceLoop,
                 attachedDisk,
                 catalog,
                 new LogReader(attachedDisk.disk(), allocator, catalog),

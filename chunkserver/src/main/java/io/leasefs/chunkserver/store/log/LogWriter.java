@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,15 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Group commit: everything that arrives while one batch is written shares the next one, so a disk does one write and
  * one sync for any number of replicas. Confined to the store's loop.
  *
+ * <p>Packets that a caller waits for, creations and fences start a batch at once. Other records keep their order with
+ * those, but wait briefly to share such a batch. Bulk bytes fill what the {@link BatchBudget} allows.
+ *
  * <p>A batch is applied to the catalog before its futures complete. A failed batch fails all of them and ends its
  * segment, so a failed sync is never followed by another on the same file.
  */
 final class LogWriter {
-    private static final int MAX_BATCH_BYTES = 8 << 20;
-
-    /** Bounds what copies and compaction add to the wait of a flush. */
-    private static final int MAX_BACKGROUND_BYTES = 1 << 20;
-
     /** A batch of this size has amortized its sync, so the next one follows at once. */
     private static final int MAX_PACED_BATCH_BYTES = 4 << 20;
 
@@ -44,6 +43,15 @@ final class LogWriter {
         boolean hasPayload() {
             return payloadBytes > 0;
         }
+
+        boolean isAppendOf(long serialNumber) {
+            return record != null && record.hasAppend() && record.getSerialNumber() == serialNumber;
+        }
+
+        /** Applies to a request in the foreground queue. */
+        boolean isUrgent() {
+            return record != null && (record.hasAppend() || record.hasHeader());
+        }
     }
 
     private final EventLoop loop;
@@ -52,6 +60,7 @@ final class LogWriter {
     private final SegmentAppender appender;
     private final SpareSegment spare;
     private final CommitPacer pacer;
+    private final BatchBudget budget;
     private final ArrayDeque<Request> foregroundQueue = new ArrayDeque<>();
     private final ArrayDeque<Request> backgroundQueue = new ArrayDeque<>();
     private Runnable batchListener = () -> {};
@@ -60,6 +69,8 @@ final class LogWriter {
     private long writtenBytes;
     private int lastBatchBytes;
     private boolean isBusy;
+    private EventLoop.@Nullable Timer lingerTimer;
+    private boolean hasLingered;
 
     /** While set, only records without a payload are written, into the spare segment. */
     private boolean isDiskFull;
@@ -79,6 +90,7 @@ final class LogWriter {
         this.appender = new SegmentAppender(attachedDisk.disk(), format, spare);
         this.spare = spare;
         this.pacer = new CommitPacer(loop.getNanoTime());
+        this.budget = new BatchBudget(loop.getNanoTime());
         this.nextAddress = Addresses.createAddress(firstSegment, 0);
     }
 
@@ -94,6 +106,27 @@ final class LogWriter {
     /** Returns the size of all batches that this writer has written. */
     long getWrittenBytes() {
         return writtenBytes;
+    }
+
+    /** Returns how many bulk bytes the next batch may hold. */
+    int getSliceBytes() {
+        return budget.getSliceBytes(loop.getNanoTime());
+    }
+
+    void recordFlush() {
+        budget.recordFlush(loop.getNanoTime());
+    }
+
+    /** Moves a replica's queued background packets, if it has any, into the next batch. */
+    void promoteAppend(long serialNumber) {
+        for (Request request : backgroundQueue) {
+            if (request.isAppendOf(serialNumber)) {
+                backgroundQueue.removeIf(other -> other.isAppendOf(serialNumber));
+                foregroundQueue.add(request);
+                scheduleBatch();
+                return;
+            }
+        }
     }
 
     /** Logs a record without a payload, in the next batch. */
@@ -160,9 +193,29 @@ final class LogWriter {
             probeFreeSpace();
         } else if (pacingDelayNanos > 0 && lastBatchBytes < MAX_PACED_BATCH_BYTES) {
             loop.schedule(pacingDelayNanos, this::startBatch);
+        } else if (tryLinger()) {
+            isBusy = false;
         } else {
             writeBatch();
         }
+    }
+
+    /** Returns whether the queued requests should wait for an urgent one, and bounds that wait with a timer. */
+    private boolean tryLinger() {
+        if (hasLingered || foregroundQueue.stream().anyMatch(Request::isUrgent)) {
+            return false;
+        }
+        IntSummaryStatistics payloads = Stream.concat(foregroundQueue.stream(), backgroundQueue.stream())
+                .mapToInt(Request::payloadBytes)
+                .summaryStatistics();
+        long lingerNanos = payloads.getCount() == 0 ? 0 : budget.getLingerNanos(payloads.getSum(), loop.getNanoTime());
+        if (lingerNanos > 0 && lingerTimer == null) {
+            lingerTimer = loop.schedule(lingerNanos, () -> {
+                hasLingered = true;
+                scheduleBatch();
+            });
+        }
+        return lingerNanos > 0;
     }
 
     private void probeFreeSpace() {
@@ -190,9 +243,14 @@ final class LogWriter {
     }
 
     private void writeBatch() {
+        if (lingerTimer != null) {
+            lingerTimer.cancel();
+            lingerTimer = null;
+        }
+        hasLingered = false;
         List<Request> requests = new ArrayList<>();
-        takeRequests(foregroundQueue, MAX_BATCH_BYTES, requests);
-        takeRequests(backgroundQueue, MAX_BACKGROUND_BYTES, requests);
+        takeRequests(foregroundQueue, BatchBudget.MAX_BATCH_BYTES, requests);
+        takeRequests(backgroundQueue, getSliceBytes(), requests);
         if (requests.isEmpty()) {
             isBusy = false;
             return;
@@ -214,7 +272,8 @@ final class LogWriter {
             payloads.addAll(request.payload());
             payloadBytes += request.payloadBytes();
         }
-        pacer.recordBatchStart(loop.getNanoTime());
+        long startNanos = loop.getNanoTime();
+        pacer.recordBatchStart(startNanos);
         lastBatchBytes = payloadBytes;
         long address = nextAddress;
         boolean usesSpare = isDiskFull;
@@ -225,7 +284,10 @@ final class LogWriter {
                         attachedDisk.writeExecutor(),
                         loop,
                         () -> appender.writeBatch(address, batch, payloads, usesSpare)),
-                _ -> completeBatch(batch, requests),
+                _ -> {
+                    budget.recordBatch(batch.payloadBytes(), loop.getNanoTime() - startNanos);
+                    completeBatch(batch, requests);
+                },
                 error -> failBatch(error, requests));
     }
 

@@ -63,14 +63,32 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     }
 
     @Override
-    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets) {
+    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
         if (getExtents().getCount() >= MAX_EXTENT_COUNT) {
             return CompletableFuture.supplyAsync(() -> 0L, log.loop())
                     .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
                             "replica of chunk %s has reached %d extents".formatted(getChunkId(), MAX_EXTENT_COUNT))));
         }
         store.getDefragmenter().recordAppend((Unsealed) getEntry());
-        return log.writer().writePackets(serialNumber, position, packets, isCopy);
+        return log.writer().writePackets(serialNumber, position, packets, isCopy || !isUrgent);
+    }
+
+    /** A large flush takes twice the share of bulk bytes, but no more, because other flushes wait for its batch. */
+    @Override
+    protected long getWriteLimitBytes(boolean isUrgent) {
+        return (isUrgent && !isCopy ? 2L : 1L) * log.writer().getSliceBytes();
+    }
+
+    @Override
+    protected void promoteWrite() {
+        log.writer().promoteAppend(serialNumber);
+    }
+
+    @Override
+    protected void recordFlush() {
+        if (!isCopy) {
+            log.writer().recordFlush();
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.store.packet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
@@ -21,6 +22,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +39,9 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(AbstractUnsealedReplica.class);
+
+    /** Above the flush interval of a recording, whose packets then cost one sync per flush. */
+    private static final Duration MAX_DEFERRAL = Duration.ofMillis(1500);
 
     /** A blocking read of the stored packets. */
     protected interface PacketRead<T> {
@@ -56,8 +61,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     /** Whether an earlier process wrote the packets, so that the end of the synced bytes is unknown. */
     private boolean isLoaded;
 
-    private List<ByteBuf> queuedPackets = new ArrayList<>();
+    private final AppendQueue queue = new AppendQueue();
+    private @Nullable AppendListener appendListener;
+    private EventLoop.@Nullable Timer deferralTimer;
     private boolean isWriting;
+    private boolean isWriteUrgent;
 
     /** Null while the replica accepts appends. */
     private @Nullable CompletableFuture<Void> appendsStopped;
@@ -72,7 +80,18 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     protected abstract <T> T readStoredPackets(PacketRead<T> read) throws IOException;
 
     /** Makes {@code packets} durable after the first {@code position} bytes. Never completes inline. */
-    protected abstract CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets);
+    protected abstract CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent);
+
+    /** Returns the size from which the queued packets are split over several calls of {@link #storePackets}. */
+    protected long getWriteLimitBytes(boolean isUrgent) {
+        return Long.MAX_VALUE;
+    }
+
+    /** Makes the pending {@link #storePackets} urgent, because urgent packets wait behind it. */
+    protected void promoteWrite() {}
+
+    /** Runs when a write has stored a new flush point. */
+    protected void recordFlush() {}
 
     protected abstract CompletableFuture<?> storeHeader(ReplicaHeader newHeader);
 
@@ -130,17 +149,26 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     @Override
     public final void appendPackets(ByteBuf packets, AppendListener listener) {
-        checkState(appendsStopped == null, "replica of chunk %s accepts no appends", getChunkId());
-        queuedPackets.add(packets);
-        if (!isWriting) {
-            startWrite(listener);
-        }
+        queuePackets(packets, true, listener);
+    }
+
+    @Override
+    public final void deferPackets(ByteBuf packets, AppendListener listener) {
+        queuePackets(packets, false, listener);
+    }
+
+    @Override
+    public final void endDeferral() {
+        queue.endDeferral();
+        advanceQueue();
     }
 
     @Override
     public final CompletableFuture<Void> stopAppends() {
         if (appendsStopped == null) {
             appendsStopped = new CompletableFuture<>();
+            queue.makeUrgent();
+            advanceQueue();
             if (!isWriting) {
                 finishAppends(appendsStopped);
             }
@@ -272,17 +300,39 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         }
     }
 
+    private void queuePackets(ByteBuf packets, boolean isUrgent, AppendListener listener) {
+        checkState(appendsStopped == null, "replica of chunk %s accepts no appends", getChunkId());
+        appendListener = listener;
+        queue.addPackets(packets, isUrgent);
+        advanceQueue();
+    }
+
+    private void advanceQueue() {
+        if (!isWriting && queue.hasDuePackets()) {
+            startWrite(requireNonNull(appendListener));
+        } else if (isWriting && !isWriteUrgent && (queue.hasUrgentPackets() || appendsStopped != null)) {
+            isWriteUrgent = true;
+            promoteWrite();
+        }
+        if (deferralTimer == null && queue.hasDeferredPackets()) {
+            deferralTimer = loop.schedule(MAX_DEFERRAL.toNanos(), this::endDeferral);
+        } else if (deferralTimer != null && !queue.hasDeferredPackets()) {
+            deferralTimer.cancel();
+            deferralTimer = null;
+        }
+    }
+
     private void startWrite(AppendListener listener) {
         isWriting = true;
-        List<ByteBuf> batch = queuedPackets;
-        queuedPackets = new ArrayList<>();
+        isWriteUrgent = queue.hasUrgentPackets();
+        List<ByteBuf> batch = queue.takePackets(getWriteLimitBytes(isWriteUrgent));
         List<ByteBuffer> sources = new ArrayList<>(batch.size());
         for (ByteBuf packets : batch) {
             Collections.addAll(sources, packets.nioBuffers());
         }
         DiskTasks.handleResult(
                 loop,
-                storePackets(indexBuilder.getPacketBytes(), sources),
+                storePackets(indexBuilder.getPacketBytes(), sources, isWriteUrgent),
                 _ -> completeWrite(batch, listener),
                 error -> failWrite(batch, error, listener));
     }
@@ -297,10 +347,13 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
             packets.release();
         }
         PacketIndex newIndex = indexBuilder.buildIndex();
+        if (newIndex.extent().getFlushPoint() > durable.getFlushPoint()) {
+            recordFlush();
+        }
         index = newIndex;
         durable = newIndex.extent();
         isWriting = false;
-        if (!queuedPackets.isEmpty()) {
+        if (queue.hasDuePackets()) {
             startWrite(listener);
         } else if (appendsStopped != null) {
             finishAppends(appendsStopped);
@@ -312,8 +365,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         recordFailure(error);
         isWriting = false;
         batch.forEach(ByteBuf::release);
-        queuedPackets.forEach(ByteBuf::release);
-        queuedPackets.clear();
+        queue.releasePackets();
+        advanceQueue();
         if (appendsStopped == null) {
             appendsStopped = new CompletableFuture<>();
         }

@@ -1,0 +1,139 @@
+package io.leasefs.chunkserver.disk;
+
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * Orders the tasks of one disk, so that a flush finds at most one other operation in the device's queue. Thread-safe.
+ *
+ * <p>A write task starts at once. Every read and background task is a <em>slice</em>. Slices share one concurrency
+ * limit, which halves when a slice takes longer than {@link #TARGET_SLICE_NANOS}: it is 1 on a hard disk, and grows on
+ * flash. Running writes take one unit of the limit, except at the moment when one of them ends, so a slice runs between
+ * two writes and is not starved. Reads rotate among their flows, and every third slice is background work.
+ */
+public final class DiskScheduler {
+    public static final int MAX_SLICE_COUNT = 8;
+
+    private static final long TARGET_SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** The limit grows by one after this many times its value of fast slices, each with others waiting. */
+    private static final int FAST_ROUNDS_PER_INCREASE = 8;
+
+    private static final int READS_PER_BACKGROUND_SLICE = 2;
+
+    private final AttachedDisk device;
+    private final LongSupplier clock;
+    private final SequencedMap<Object, Queue<Runnable>> readsByFlow = new LinkedHashMap<>();
+    private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    private int sliceLimit = 1;
+    private int fastSliceCount;
+    private int consecutiveReadCount;
+    private int runningSliceCount;
+    private int runningWriteCount;
+    private boolean areWritesHung;
+
+    /** The executors of {@code device} run the tasks that this scheduler starts. */
+    public DiskScheduler(AttachedDisk device, LongSupplier nanoClock) {
+        this.device = device;
+        this.clock = nanoClock;
+    }
+
+    /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
+    public AttachedDisk attachDisk(Disk disk) {
+        return new AttachedDisk(disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask);
+    }
+
+    /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
+    public Executor getReadExecutor(Object flow) {
+        return task -> submitRead(flow, task);
+    }
+
+    public synchronized boolean isIdle() {
+        return runningSliceCount == 0 && runningWriteCount == 0;
+    }
+
+    /** While {@code areHung}, slices do not wait for writes: a disk whose syncs hang may still serve reads. */
+    public synchronized void setWritesHung(boolean areHung) {
+        areWritesHung = areHung;
+        startSlices(false);
+    }
+
+    private synchronized void startWrite(Runnable task) {
+        runningWriteCount++;
+        device.writeExecutor().execute(() -> {
+            task.run();
+            finishWrite();
+        });
+    }
+
+    private synchronized void finishWrite() {
+        runningWriteCount--;
+        startSlices(true);
+    }
+
+    private synchronized void submitRead(Object flow, Runnable task) {
+        readsByFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>()).add(task);
+        startSlices(false);
+    }
+
+    private synchronized void submitBackgroundTask(Runnable task) {
+        backgroundTasks.add(task);
+        startSlices(false);
+    }
+
+    private void startSlices(boolean hasWriteEnded) {
+        int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
+        while (runningSliceCount + writeShare < sliceLimit && hasQueuedSlice()) {
+            if (readsByFlow.isEmpty()
+                    || (!backgroundTasks.isEmpty() && consecutiveReadCount >= READS_PER_BACKGROUND_SLICE)) {
+                consecutiveReadCount = 0;
+                startSlice(device.backgroundExecutor(), backgroundTasks.remove());
+            } else {
+                consecutiveReadCount = Math.min(consecutiveReadCount + 1, READS_PER_BACKGROUND_SLICE);
+                startSlice(device.readExecutor(), takeNextRead());
+            }
+        }
+    }
+
+    private boolean hasQueuedSlice() {
+        return !readsByFlow.isEmpty() || !backgroundTasks.isEmpty();
+    }
+
+    private Runnable takeNextRead() {
+        Map.Entry<Object, Queue<Runnable>> flow = readsByFlow.pollFirstEntry();
+        Runnable task = flow.getValue().remove();
+        if (!flow.getValue().isEmpty()) {
+            readsByFlow.putLast(flow.getKey(), flow.getValue());
+        }
+        return task;
+    }
+
+    private void startSlice(Executor executor, Runnable task) {
+        runningSliceCount++;
+        long startNanos = clock.getAsLong();
+        executor.execute(() -> {
+            task.run();
+            finishSlice(clock.getAsLong() - startNanos);
+        });
+    }
+
+    private synchronized void finishSlice(long durationNanos) {
+        runningSliceCount--;
+        if (durationNanos > TARGET_SLICE_NANOS) {
+            sliceLimit = Math.max(1, sliceLimit / 2);
+            fastSliceCount = 0;
+        } else if (hasQueuedSlice() && ++fastSliceCount >= FAST_ROUNDS_PER_INCREASE * sliceLimit) {
+            sliceLimit = Math.min(MAX_SLICE_COUNT, sliceLimit + 1);
+            fastSliceCount = 0;
+        }
+        startSlices(false);
+    }
+}

@@ -1,0 +1,156 @@
+package io.leasefs.chunkserver.disk;
+
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One store's access to a disk. After {@link #revokeAccess} every call fails, so a store that was taken out of service
+ * cannot change a disk that has returned and belongs to its successor.
+ */
+public final class RevocableDisk implements Disk {
+    private final Disk disk;
+    private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+    private volatile boolean isRevoked;
+
+    public RevocableDisk(Disk disk) {
+        this.disk = disk;
+    }
+
+    public void revokeAccess() {
+        isRevoked = true;
+    }
+
+    /** Closes the files that are still open, which would prevent an unmount. No other call may be running. Blocks. */
+    public void closeOpenFiles() {
+        for (DiskFile file : List.copyOf(openFiles)) {
+            try {
+                file.close();
+            } catch (IOException _) {
+                // Nothing that was acknowledged depends on a close.
+            }
+        }
+    }
+
+    @Override
+    public String getName() {
+        return disk.getName();
+    }
+
+    @Override
+    public DiskFile createFile(String path) throws IOException {
+        return new RevocableFile(getDisk().createFile(path));
+    }
+
+    @Override
+    public DiskFile createUncachedFile(String path) throws IOException {
+        return new RevocableFile(getDisk().createUncachedFile(path));
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        return new RevocableFile(getDisk().openFile(path));
+    }
+
+    @Override
+    public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
+        return isRevoked ? null : disk.findCachedBytes(path, position, lengthBytes);
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        getDisk().renameFile(sourcePath, targetPath);
+    }
+
+    @Override
+    public void deleteFile(String path) throws IOException {
+        getDisk().deleteFile(path);
+    }
+
+    @Override
+    public void createDirectory(String path) throws IOException {
+        getDisk().createDirectory(path);
+    }
+
+    @Override
+    public List<String> listDirectory(String path) throws IOException {
+        return getDisk().listDirectory(path);
+    }
+
+    @Override
+    public void syncDirectory(String path) throws IOException {
+        getDisk().syncDirectory(path);
+    }
+
+    @Override
+    public long getCapacityBytes() throws IOException {
+        return getDisk().getCapacityBytes();
+    }
+
+    @Override
+    public long getAvailableBytes() throws IOException {
+        return getDisk().getAvailableBytes();
+    }
+
+    private Disk getDisk() throws IOException {
+        checkAccess();
+        return disk;
+    }
+
+    private void checkAccess() throws IOException {
+        if (isRevoked) {
+            throw new IOException("disk " + getName() + " is out of service");
+        }
+    }
+
+    private final class RevocableFile implements DiskFile {
+        private final DiskFile file;
+
+        RevocableFile(DiskFile file) {
+            this.file = file;
+            openFiles.add(this);
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            checkAccess();
+            return file.getSize();
+        }
+
+        @Override
+        public void readBytes(ByteBuffer target, long position) throws IOException {
+            checkAccess();
+            file.readBytes(target, position);
+        }
+
+        @Override
+        public void writeBytes(long position, ByteBuffer... sources) throws IOException {
+            checkAccess();
+            file.writeBytes(position, sources);
+        }
+
+        /** Allowed until the file is closed, because it removes the pages of a sync that failed. */
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            file.truncate(sizeBytes);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            checkAccess();
+            file.sync();
+        }
+
+        @Override
+        public void close() throws IOException {
+            openFiles.remove(this);
+            file.close();
+        }
+    }
+}

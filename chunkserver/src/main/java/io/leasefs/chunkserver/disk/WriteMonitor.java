@@ -1,0 +1,137 @@
+package io.leasefs.chunkserver.disk;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Measures the write tasks of one disk, and decides whether the disk is slow or hung. Confined to one loop.
+ *
+ * <p>Time is counted in ticks of that loop, so a pause of the process is not taken for a slow disk.
+ */
+public final class WriteMonitor {
+    private static final long TICK_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** 150 ms. The largest batch of a log takes a healthy hard disk about 90 ms, with one read before it. */
+    private static final int SLOW_TICK_COUNT = 6;
+
+    /** 1.5 s. */
+    private static final int HUNG_TICK_COUNT = 60;
+
+    /** The consecutive fast writes after which a slow disk has recovered. */
+    private static final int RECOVERY_WRITE_COUNT = 3;
+
+    private static final int LATENCY_SAMPLE_COUNT = 16;
+
+    /** {@code durationNanos} is -1 until the task has ended. */
+    private static final class Task {
+        final boolean isMeasured;
+        volatile long durationNanos = -1;
+        int tickCount;
+
+        Task(boolean isMeasured) {
+            this.isMeasured = isMeasured;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Runnable changeListener;
+    private final List<Task> tasks = new ArrayList<>();
+    private long meanLatencyNanos;
+    private long delayNanos;
+    private int fastWriteCount;
+    private int stalledTickCount;
+
+    /** {@code changeListener} runs when the disk becomes, or ceases to be, slow or hung. */
+    public WriteMonitor(EventLoop loop, Runnable changeListener) {
+        this.loop = loop;
+        this.changeListener = changeListener;
+    }
+
+    /** Returns an executor for tasks that write and sync. Only the loop may submit to it. */
+    public Executor measureWrites(Executor executor) {
+        return task -> startTask(executor, task, true);
+    }
+
+    /** Returns an executor for tasks that need not reach the device: one can show slowness, but no recovery. */
+    public Executor watchChecks(Executor executor) {
+        return task -> startTask(executor, task, false);
+    }
+
+    /** Returns the moving mean of the writes' duration. */
+    public long getMeanLatencyNanos() {
+        return meanLatencyNanos;
+    }
+
+    /** Returns the duration of the latest slow task while the disk is slow, and otherwise 0. */
+    public long getDelayNanos() {
+        return delayNanos;
+    }
+
+    public boolean isSlow() {
+        return delayNanos > 0;
+    }
+
+    public boolean isHung() {
+        return stalledTickCount >= HUNG_TICK_COUNT;
+    }
+
+    /** Returns for how long tasks have been pending while none has ended. */
+    public long getStallNanos() {
+        return stalledTickCount * TICK_NANOS;
+    }
+
+    private void startTask(Executor executor, Runnable action, boolean isMeasured) {
+        var task = new Task(isMeasured);
+        if (tasks.isEmpty()) {
+            loop.schedule(TICK_NANOS, this::handleTick);
+        }
+        tasks.add(task);
+        long startNanos = loop.getNanoTime();
+        executor.execute(() -> {
+            action.run();
+            task.durationNanos = loop.getNanoTime() - startNanos;
+        });
+    }
+
+    private void handleTick() {
+        boolean wasSlow = isSlow();
+        boolean wasHung = isHung();
+        stalledTickCount++;
+        tasks.removeIf(this::finishTask);
+        if (tasks.isEmpty()) {
+            stalledTickCount = 0;
+        } else {
+            loop.schedule(TICK_NANOS, this::handleTick);
+            int oldestTickCount = tasks.getFirst().tickCount;
+            if (oldestTickCount >= SLOW_TICK_COUNT) {
+                delayNanos = Math.max(delayNanos, oldestTickCount * TICK_NANOS);
+                fastWriteCount = 0;
+            }
+        }
+        if (wasSlow != isSlow() || wasHung != isHung()) {
+            changeListener.run();
+        }
+    }
+
+    /** Counts a tick for {@code task}, and returns whether it has ended. */
+    private boolean finishTask(Task task) {
+        long durationNanos = Math.min(task.durationNanos, ++task.tickCount * TICK_NANOS);
+        if (durationNanos < 0) {
+            return false;
+        }
+        if (task.isMeasured) {
+            stalledTickCount = 0;
+            meanLatencyNanos += (durationNanos - meanLatencyNanos) / LATENCY_SAMPLE_COUNT;
+            if (task.tickCount > SLOW_TICK_COUNT) {
+                delayNanos = durationNanos;
+                fastWriteCount = 0;
+            } else if (isSlow() && ++fastWriteCount >= RECOVERY_WRITE_COUNT) {
+                delayNanos = 0;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,101 @@
+package io.leasefs.chunkserver.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.protocol.disk.AttachedDisk;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+final class DiskSchedulerTest {
+    private static final long SEEK_NANOS = 13_000_000;
+
+    private final List<Runnable> startedTasks = new ArrayList<>();
+    private final List<String> finishedNames = new ArrayList<>();
+    private long nowNanos;
+    private final LocalDisk unusedDisk = new LocalDisk(Path.of("unused"));
+    private final DiskScheduler scheduler =
+            new DiskScheduler(new AttachedDisk(unusedDisk, startedTasks::add), () -> nowNanos);
+    private final AttachedDisk disk = scheduler.attachDisk(unusedDisk);
+
+    @Test
+    void writeFindsOneSliceBeforeItAndLaterSlicesWaitForIt() {
+        submitTasks(disk.readExecutor(), "read", 3);
+        submitTasks(disk.writeExecutor(), "write", 1);
+
+        finishFirstTask(SEEK_NANOS);
+        assertThat(startedTasks).hasSize(1);
+        finishAllTasks();
+
+        assertThat(finishedNames).containsExactly("read", "write", "read", "read");
+        assertThat(scheduler.isIdle()).isTrue();
+    }
+
+    @Test
+    void overlappingWritesDoNotStarveSlices() {
+        submitTasks(disk.writeExecutor(), "write", 2);
+        submitTasks(disk.backgroundExecutor(), "background", 1);
+
+        for (int index = 0; index < 3; index++) {
+            finishFirstTask(SEEK_NANOS);
+            submitTasks(disk.writeExecutor(), "write", 1);
+        }
+
+        assertThat(finishedNames).contains("background");
+    }
+
+    @Test
+    void rotatesAmongReadersAndGivesEveryThirdSliceToBackgroundWork() {
+        submitTasks(scheduler.getReadExecutor("export"), "export", 4);
+        submitTasks(scheduler.getReadExecutor("player"), "player", 1);
+        submitTasks(disk.backgroundExecutor(), "scrub", 2);
+
+        finishAllTasks();
+
+        assertThat(finishedNames).containsExactly("export", "export", "scrub", "player", "export", "scrub", "export");
+    }
+
+    @Test
+    void overlapsSlicesOnlyWhileTheyAreFast() {
+        submitTasks(disk.readExecutor(), "read", 1000);
+        for (int index = 0; index < 300; index++) {
+            finishFirstTask(100_000);
+        }
+        assertThat(startedTasks).hasSize(DiskScheduler.MAX_SLICE_COUNT);
+
+        for (int index = 0; index < DiskScheduler.MAX_SLICE_COUNT; index++) {
+            finishFirstTask(SEEK_NANOS);
+        }
+        assertThat(startedTasks).hasSize(1);
+    }
+
+    @Test
+    void readsPassHungWrite() {
+        submitTasks(disk.writeExecutor(), "write", 1);
+        submitTasks(disk.readExecutor(), "read", 1);
+        assertThat(startedTasks).hasSize(1);
+
+        scheduler.setWritesHung(true);
+
+        assertThat(startedTasks).hasSize(2);
+    }
+
+    private void submitTasks(Executor executor, String name, int count) {
+        for (int index = 0; index < count; index++) {
+            executor.execute(() -> finishedNames.add(name));
+        }
+    }
+
+    private void finishFirstTask(long serviceNanos) {
+        nowNanos += serviceNanos;
+        startedTasks.removeFirst().run();
+    }
+
+    private void finishAllTasks() {
+        while (!startedTasks.isEmpty()) {
+            finishFirstTask(SEEK_NANOS);
+        }
+    }
+}
