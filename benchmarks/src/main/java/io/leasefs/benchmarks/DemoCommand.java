@@ -8,7 +8,7 @@ import io.leasefs.benchmarks.feed.FeedReport.FaultResult;
 import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.LeaseFsStore;
-import io.leasefs.benchmarks.stream.ZipfReadLoad;
+import io.leasefs.benchmarks.stream.BackgroundReads;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.Subcommand;
@@ -65,7 +65,7 @@ final class DemoCommand extends Subcommand {
                 new LeaseFsStore(ClientConfig.load(cluster.getClientConfigFile())),
                 options.createWorkload(),
                 StartTime.IMMEDIATE,
-                ZipfReadLoad.NONE,
+                BackgroundReads.NONE,
                 faults,
                 List::of,
                 new WaitRecorder(faults.stream().map(Fault::startTime).toList(), DURATION));

@@ -7,13 +7,15 @@ import io.leasefs.benchmarks.feed.FeedBenchmark;
 import io.leasefs.benchmarks.feed.FeedReport;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
+import io.leasefs.benchmarks.measurement.WaitLog;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedStore;
-import io.leasefs.benchmarks.stream.ZipfReadLoad;
+import io.leasefs.benchmarks.stream.BackgroundReads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,6 +56,19 @@ final class FeedsCommand extends BenchmarkCommand {
     @Option(names = "--data-size", paramLabel = "SIZE", description = "The size of their data set. Default: 1GiB.")
     Long dataSizeBytes = 1L << 30;
 
+    @Option(
+            names = "--exports",
+            paramLabel = "N",
+            description = "Threads that each read a large file sequentially, as fast as possible. Default: 0.")
+    int exportCount;
+
+    @Option(
+            names = "--wait-log",
+            paramLabel = "FILE",
+            description = "Write every flush wait, read wait and stall of the generator as CSV.")
+    @Nullable
+    Path waitLogFile;
+
     @Option(names = "--time-series", paramLabel = "FILE", description = "Write the flush waits per interval as CSV.")
     @Nullable
     Path timeSeriesFile;
@@ -70,9 +85,11 @@ final class FeedsCommand extends BenchmarkCommand {
         startTimeOption.createStartTime();
         checkArgument(seriesInterval.isPositive(), "--series-interval must be positive");
         Duration duration = workloadOptions.createWorkload().duration();
-        if (timeSeriesFile != null) {
-            // An unwritable path fails now rather than after the run.
-            Files.writeString(timeSeriesFile, "");
+        for (Path file : Arrays.asList(timeSeriesFile, waitLogFile)) {
+            if (file != null) {
+                // An unwritable path fails now rather than after the run.
+                Files.writeString(file, "");
+            }
         }
         return duration;
     }
@@ -80,8 +97,11 @@ final class FeedsCommand extends BenchmarkCommand {
     @Override
     Report measureStore(FeedStore store, List<Fault> faults, ServerProcesses serverProcesses)
             throws IOException, InterruptedException {
-        WaitRecorder recorder =
-                new WaitRecorder(faults.stream().map(Fault::startTime).toList(), seriesInterval);
+        var waitLog = new WaitLog.Csv();
+        WaitRecorder recorder = new WaitRecorder(
+                faults.stream().map(Fault::startTime).toList(),
+                seriesInterval,
+                waitLogFile == null ? WaitLog.NONE : waitLog);
         FeedReport report = FeedBenchmark.runBenchmark(
                 store,
                 workloadOptions.createWorkload(),
@@ -93,10 +113,13 @@ final class FeedsCommand extends BenchmarkCommand {
         if (timeSeriesFile != null) {
             recorder.writeTimeSeries(timeSeriesFile);
         }
+        if (waitLogFile != null) {
+            waitLog.writeFile(waitLogFile);
+        }
         return report;
     }
 
-    private ZipfReadLoad createReadLoad() {
-        return new ZipfReadLoad(readerCount, readsPerSecond, readSizeBytes, dataSizeBytes);
+    private BackgroundReads createReadLoad() {
+        return new BackgroundReads(readerCount, readsPerSecond, readSizeBytes, dataSizeBytes, exportCount);
     }
 }

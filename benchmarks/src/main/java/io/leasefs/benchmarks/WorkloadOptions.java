@@ -31,6 +31,21 @@ final class WorkloadOptions {
     @Option(names = "--flush-interval", paramLabel = "TIME", description = "Default: 1s.")
     Duration flushInterval = Duration.ofSeconds(1);
 
+    @Option(
+            names = "--writes-per-flush",
+            paramLabel = "N",
+            description = "Spread the bytes of a flush over N writes, as a camera delivers frames." + DEFAULT)
+    int writesPerFlush = 1;
+
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "The number of processes that share --feeds." + DEFAULT)
+    int generatorCount = 1;
+
+    @Option(names = "--generator-index", paramLabel = "N", description = "Which of --generators this is." + DEFAULT)
+    int generatorIndex;
+
     @Option(names = "--warm-up", paramLabel = "TIME", description = "Load before the measurement. Default: 10s.")
     Duration warmUpTime = Duration.ofSeconds(10);
 
@@ -85,6 +100,9 @@ final class WorkloadOptions {
                 followerCount,
                 clientCount,
                 threadCount,
-                drainTimeout);
+                drainTimeout,
+                writesPerFlush,
+                generatorIndex,
+                generatorCount);
     }
 }

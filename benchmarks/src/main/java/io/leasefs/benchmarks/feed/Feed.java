@@ -25,6 +25,7 @@ final class Feed {
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private long originNanos;
     private long dueNanos;
+    private int pacedWriteCount;
     private int fileIndex;
     private int requestedFileCount;
     private boolean stopped;
@@ -45,6 +46,10 @@ final class Feed {
 
     EventLoop getLoop() {
         return loop;
+    }
+
+    int getIndex() {
+        return index;
     }
 
     List<FeedFile> getFiles() {
@@ -89,7 +94,14 @@ final class Feed {
 
     private void scheduleFlush() {
         if (dueNanos < workload.duration().toNanos()) {
-            loop.schedule(Math.max(0, dueNanos - getElapsedNanos()), this::startFlush);
+            // A roll-over and all bytes of its flush are due at once, so that pacing does not hide its duration.
+            int remainingWriteCount = isRollOverDue(dueNanos) ? 0 : workload.writesPerFlush() - 1 - pacedWriteCount;
+            long writeNanos =
+                    dueNanos - remainingWriteCount * workload.flushInterval().toNanos() / workload.writesPerFlush();
+            boolean isPacedWrite = remainingWriteCount > 0 && getElapsedNanos() < dueNanos;
+            loop.schedule(
+                    Math.max(0, writeNanos - getElapsedNanos()),
+                    isPacedWrite ? this::startPacedWrite : this::startFlush);
             return;
         }
         // Closing at once would add a synchronized close of all files to the last measured flushes of the other feeds.
@@ -104,13 +116,36 @@ final class Feed {
                 .thenRun(() -> finished.complete(true));
     }
 
+    private void startPacedWrite() {
+        if (stopped) {
+            return;
+        }
+        pacedWriteCount++;
+        FeedFile file = files.get(fileIndex);
+        long endOffset = file.sentLength + getPacedWriteBytes();
+        file.sentLength = endOffset;
+        file.created.resultNow().appendBytes(getPacedWriteBytes(), false).whenComplete((_, error) -> {
+            if (error == null) {
+                scheduleFlush();
+            } else {
+                failFeed(file, error);
+            }
+        });
+    }
+
+    private int getPacedWriteBytes() {
+        return flushSizeBytes / workload.writesPerFlush();
+    }
+
     private void startFlush() {
         if (stopped) {
             return;
         }
+        int remainingBytes = flushSizeBytes - pacedWriteCount * getPacedWriteBytes();
+        pacedWriteCount = 0;
         CompletableFuture<?> flush = isRollOverDue(dueNanos)
-                ? switchFile().thenCompose(_ -> flushBytes(files.get(fileIndex), flushSizeBytes))
-                : flushBytes(files.get(fileIndex), flushSizeBytes);
+                ? switchFile().thenCompose(_ -> flushBytes(files.get(fileIndex), remainingBytes))
+                : flushBytes(files.get(fileIndex), remainingBytes);
         flush.whenComplete((_, error) -> completeFlush(error));
     }
 
@@ -168,7 +203,10 @@ final class Feed {
     private CompletableFuture<?> flushBytes(FeedFile file, int lengthBytes) {
         long endOffset = file.sentLength + lengthBytes;
         file.sentLength = endOffset;
-        return file.created.resultNow().appendAndFlush(lengthBytes).thenRun(() -> file.acknowledgedLength = endOffset);
+        return file.created
+                .resultNow()
+                .appendBytes(lengthBytes, true)
+                .thenRun(() -> file.acknowledgedLength = endOffset);
     }
 
     private void closeFile(FeedFile file) {

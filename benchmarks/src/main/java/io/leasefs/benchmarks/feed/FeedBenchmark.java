@@ -12,8 +12,7 @@ import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.measurement.WaitSummary;
 import io.leasefs.benchmarks.store.FeedStore;
-import io.leasefs.benchmarks.stream.DataSet;
-import io.leasefs.benchmarks.stream.ZipfReadLoad;
+import io.leasefs.benchmarks.stream.BackgroundReads;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import java.io.IOException;
@@ -54,6 +53,7 @@ public final class FeedBenchmark {
     private final ServerProcesses serverProcesses;
     private final WaitRecorder recorder;
     private final List<Feed> feeds = new ArrayList<>();
+    private final List<StallMeter> stallMeters = new ArrayList<>();
     private final List<String> errors = new ArrayList<>();
     private final ExecutorService bulkExecutor = Executors.newFixedThreadPool(BULK_CONCURRENCY, THREAD_FACTORY);
     private final ExecutorService backgroundExecutor = Executors.newCachedThreadPool(THREAD_FACTORY);
@@ -79,7 +79,7 @@ public final class FeedBenchmark {
             FeedStore store,
             Workload workload,
             StartTime startTime,
-            ZipfReadLoad readLoad,
+            BackgroundReads readLoad,
             List<Fault> faults,
             ServerProcesses serverProcesses,
             WaitRecorder recorder)
@@ -89,10 +89,12 @@ public final class FeedBenchmark {
         try (EventLoopPool loops = new EventLoopPool("feeds", workload.threadCount());
                 store) {
             store.createDirectory(directory);
-            DataSet dataSet = readLoad.createDataSet(store, directory);
+            Callable<Measurement> reads = readLoad.prepareReads(
+                    store, directory, startTime, workload.warmUpTime(), workload.duration(), recorder.getLog());
+            Callable<Measurement> exports = readLoad.prepareExports(
+                    store, directory + "/exports", startTime, workload.warmUpTime(), workload.duration());
             benchmark.prepareFeeds(loops.getLoops(), directory);
-            FeedReport report = benchmark.measureFeeds(
-                    startTime, () -> readLoad.measureReads(dataSet, workload.warmUpTime(), workload.duration()));
+            FeedReport report = benchmark.measureFeeds(loops.getLoops(), startTime, reads, exports);
             if (report.passed()) {
                 store.deletePath(directory);
             }
@@ -105,8 +107,8 @@ public final class FeedBenchmark {
 
     private void prepareFeeds(List<EventLoop> loops, String directory) throws IOException, InterruptedException {
         List<FeedStore.Client> clients = new ArrayList<>();
-        for (int index = 0; index < workload.feedCount(); index++) {
-            int clientIndex = index % workload.clientCount();
+        for (int index : workload.listFeedIndexes()) {
+            int clientIndex = feeds.size() % workload.clientCount();
             EventLoop loop = loops.get(clientIndex % loops.size());
             if (clientIndex == clients.size()) {
                 clients.add(store.openClient(loop));
@@ -114,7 +116,7 @@ public final class FeedBenchmark {
             feeds.add(new Feed(loop, clients.get(clientIndex), workload, index, directory, recorder));
         }
         long chunkSizeBytes = store.probeChunkSize(directory + "/probe");
-        long prefillBytes = IntStream.range(0, feeds.size())
+        long prefillBytes = IntStream.of(workload.listFeedIndexes())
                 .mapToLong(index -> workload.getPrefillBytes(index, chunkSizeBytes))
                 .sum();
         System.err.println("Creating %d files and prefilling %d MiB".formatted(feeds.size(), prefillBytes >> 20));
@@ -130,20 +132,28 @@ public final class FeedBenchmark {
         }
     }
 
-    private FeedReport measureFeeds(StartTime startTime, Callable<Measurement> backgroundReads)
+    private FeedReport measureFeeds(
+            List<EventLoop> loops,
+            StartTime startTime,
+            Callable<Measurement> backgroundReads,
+            Callable<Measurement> backgroundExports)
             throws IOException, InterruptedException {
         List<Long> serverPids = serverProcesses.listPids();
-        List<Future<Histogram>> followers = IntStream.range(0, feeds.size())
-                .filter(workload::isFollowed)
-                .mapToObj(index -> backgroundExecutor.submit(() -> FeedReader.followFeed(store, feeds.get(index))))
+        List<Future<Histogram>> followers = feeds.stream()
+                .filter(feed -> workload.isFollowed(feed.getIndex()))
+                .map(feed -> backgroundExecutor.submit(() -> FeedReader.followFeed(store, feed)))
                 .toList();
+        Future<Measurement> reads = backgroundExecutor.submit(backgroundReads);
+        Future<Measurement> exports = backgroundExecutor.submit(backgroundExports);
         long originNanos = startTime.waitForStart() + workload.warmUpTime().toNanos();
         System.err.println("Recording %d feeds: %d s of warm-up, then %d s measured"
                 .formatted(
                         feeds.size(),
                         workload.warmUpTime().toSeconds(),
                         workload.duration().toSeconds()));
-        Future<Measurement> reads = backgroundExecutor.submit(backgroundReads);
+        loops.forEach(
+                loop -> stallMeters.add(new StallMeter(loop, originNanos, workload.duration(), recorder.getLog())));
+        stallMeters.forEach(StallMeter::startMeasuring);
         CompletableFuture<Void> allFinished = CompletableFuture.allOf(feeds.stream()
                 .map(feed -> callOnLoop(feed, () -> feed.startRecording(originNanos)))
                 .toArray(CompletableFuture[]::new));
@@ -167,10 +177,16 @@ public final class FeedBenchmark {
             waitForResult("injecting a fault", CALL_TIMEOUT, injection);
         }
         WaitSummary followLatency = waitForFollowers(followers);
-        Measurement readResult = waitForResult("reading in the background", CALL_TIMEOUT, reads)
+        Measurement readResult = waitForReads(reads);
+        Measurement exportResult = waitForReads(exports);
+        return createReport(
+                results, readFilesBack(), readResult, exportResult, followLatency, serverUsage, clientUsage);
+    }
+
+    private @Nullable Measurement waitForReads(Future<Measurement> reads) throws InterruptedException {
+        return waitForResult("reading in the background", CALL_TIMEOUT, reads)
                 .filter(result -> result.threadCount() > 0)
                 .orElse(null);
-        return createReport(results, readFilesBack(), readResult, followLatency, serverUsage, clientUsage);
     }
 
     private static void sampleProcessesUntil(long endNanos, List<ProcessMonitor> monitors) throws InterruptedException {
@@ -220,6 +236,7 @@ public final class FeedBenchmark {
             List<Feed.Result> results,
             List<Optional<ReadBack>> readBacks,
             @Nullable Measurement backgroundReads,
+            @Nullable Measurement exports,
             WaitSummary followLatency,
             Usage servers,
             Usage client) {
@@ -227,7 +244,7 @@ public final class FeedBenchmark {
         long chunkCount = verified.stream()
                 .flatMapToLong(file -> file.chunkCount().stream())
                 .sum();
-        long bytesPerInterval = IntStream.range(0, feeds.size())
+        long bytesPerInterval = IntStream.of(workload.listFeedIndexes())
                 .mapToLong(workload::getFlushSizeBytes)
                 .sum();
         return new FeedReport(
@@ -244,6 +261,12 @@ public final class FeedBenchmark {
                         .toList(),
                 followLatency,
                 backgroundReads,
+                exports,
+                stallMeters.stream()
+                                .mapToLong(StallMeter::getLongestStallNanos)
+                                .max()
+                                .orElse(0)
+                        / 1e6,
                 (int) results.stream()
                         .filter(result -> result.failure() != null)
                         .count(),

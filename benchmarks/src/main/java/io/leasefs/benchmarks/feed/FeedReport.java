@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passed whether every stream, fault command, follower and read-back succeeded
  * @param backgroundReads the reads of {@code --readers}, or null without them
+ * @param exports the reads of {@code --exports}, or null without them
+ * @param generatorStallMillis the longest delay of a timer on the loops of the feeds
  * @param incompleteFlushCount flushes that failed or never completed; {@code flushWait} includes them
  * @param chunksPerFeed chunks issued per feed, reserved ones included, or null if the store does not report them
  * @param errors the first errors of the run
@@ -27,6 +29,8 @@ public record FeedReport(
         List<FaultResult> faults,
         WaitSummary followLatency,
         @Nullable Measurement backgroundReads,
+        @Nullable Measurement exports,
+        double generatorStallMillis,
         int failedStreamCount,
         long incompleteFlushCount,
         long verifiedBytes,
@@ -57,6 +61,10 @@ public record FeedReport(
                     "reads at %.0f MB/s".formatted(backgroundReads.bytesPerSecond() / 1e6),
                     backgroundReads.latency());
         }
+        if (exports != null) {
+            appendRow(output, "exports at %.0f MB/s".formatted(exports.bytesPerSecond() / 1e6), exports.latency());
+        }
+        output.format("longest stall of the generator: %.1f ms%n", generatorStallMillis);
         output.format("failed streams: %d, incomplete flushes: %d%n", failedStreamCount, incompleteFlushCount);
         output.format("read back: %d bytes correct, %d files failed%n", verifiedBytes, failedVerificationCount);
         if (chunksPerFeed != null) {

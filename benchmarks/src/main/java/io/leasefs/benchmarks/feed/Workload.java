@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * What the feeds do. Times count from the end of the warm-up.
@@ -14,6 +15,8 @@ import java.util.OptionalLong;
  * @param rollOverTimes when all feeds move to their next file, in ascending order
  * @param openAheadTime how long before a roll-over a feed opens its next file; zero closes and creates inline
  * @param drainTimeout how long outstanding calls may take after {@code duration}
+ * @param writesPerFlush the number of evenly spaced writes per flush interval, of which the last one flushes
+ * @param generatorIndex this process runs the feeds whose index modulo {@code generatorCount} is this value
  */
 public record Workload(
         int feedCount,
@@ -28,7 +31,10 @@ public record Workload(
         int followerCount,
         int clientCount,
         int threadCount,
-        Duration drainTimeout) {
+        Duration drainTimeout,
+        int writesPerFlush,
+        int generatorIndex,
+        int generatorCount) {
     private static final long MAX_FLUSH_SIZE_BYTES = 1 << 30;
 
     private record RateTier(double megabitsPerSecond, int percent) {}
@@ -49,6 +55,11 @@ public record Workload(
         checkArgument(feedCount > 0, "--feeds must be positive, got %s", feedCount);
         checkArgument(clientCount > 0, "--clients must be positive, got %s", clientCount);
         checkArgument(threadCount > 0, "--threads must be positive, got %s", threadCount);
+        checkArgument(writesPerFlush > 0, "--writes-per-flush must be positive, got %s", writesPerFlush);
+        checkArgument(
+                generatorIndex >= 0 && generatorIndex < Math.min(generatorCount, feedCount),
+                "--generator-index must be at least 0, and below --generators and --feeds, got %s",
+                generatorIndex);
         checkArgument(rateScale > 0, "--rate-scale must be positive, got %s", rateScale);
         checkArgument(flushInterval.isPositive(), "--flush-interval must be positive");
         checkArgument(duration.compareTo(flushInterval) >= 0, "--duration must be at least --flush-interval");
@@ -65,6 +76,13 @@ public record Workload(
                 rollOverTimes.stream().allMatch(time -> time.compareTo(duration) < 0),
                 "--roll-over must be earlier than --duration");
         rollOverTimes = rollOverTimes.stream().distinct().sorted().toList();
+    }
+
+    /** Returns the indexes of the feeds that this process runs. */
+    int[] listFeedIndexes() {
+        return IntStream.range(0, feedCount)
+                .filter(index -> index % generatorCount == generatorIndex)
+                .toArray();
     }
 
     /** Returns the size of each flush of a feed. The mix is assigned by quantile, so every run has the same one. */

@@ -85,7 +85,7 @@ public record WriterProcess(
         private CompletableFuture<Void> appendAndFlush(FeedStore.Writer writer) {
             long length = table.getValue(index, Column.ATTEMPTED_LENGTH) + workload.flushSizeBytes();
             table.setValue(index, Column.ATTEMPTED_LENGTH, length);
-            return writer.appendAndFlush(workload.flushSizeBytes())
+            return writer.appendBytes(workload.flushSizeBytes(), true)
                     .thenRun(() -> table.setValue(index, Column.ACKNOWLEDGED_LENGTH, length));
         }
 

@@ -25,8 +25,14 @@ public final class WaitRecorder {
     private final NavigableMap<Long, Histogram> periodsByStartNanos = new TreeMap<>();
     private final NavigableMap<Long, Histogram> intervalsByIndex = new TreeMap<>();
     private final long intervalNanos;
+    private final WaitLog log;
 
     public WaitRecorder(List<Duration> faultStartTimes, Duration seriesInterval) {
+        this(faultStartTimes, seriesInterval, WaitLog.NONE);
+    }
+
+    public WaitRecorder(List<Duration> faultStartTimes, Duration seriesInterval, WaitLog log) {
+        this.log = log;
         intervalNanos = seriesInterval.toNanos();
         periodsByStartNanos.put(BEFORE_FAULTS, new Histogram(3));
         faultStartTimes.forEach(startTime -> periodsByStartNanos.put(startTime.toNanos(), new Histogram(3)));
@@ -37,6 +43,7 @@ public final class WaitRecorder {
         if (dueNanos < 0) {
             return;
         }
+        log.recordWait("flush", dueNanos, completeNanos);
         long waitMicros = (completeNanos - dueNanos) / 1000;
         total.recordValue(waitMicros);
         periodsByStartNanos
@@ -49,6 +56,10 @@ public final class WaitRecorder {
         intervalsByIndex
                 .computeIfAbsent(dueNanos / intervalNanos, _ -> new Histogram(2))
                 .recordValue(waitMicros);
+    }
+
+    public WaitLog getLog() {
+        return log;
     }
 
     public synchronized WaitSummary summarizeTotal() {

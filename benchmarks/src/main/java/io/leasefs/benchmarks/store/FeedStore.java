@@ -56,8 +56,8 @@ public interface FeedStore extends AutoCloseable {
 
     /** Confined to its client's event loop. At most one call is outstanding. */
     interface Writer {
-        /** Appends the next {@code lengthBytes} bytes of the file's {@link FeedData}, and makes them durable. */
-        CompletableFuture<?> appendAndFlush(int lengthBytes);
+        /** Appends the next {@code lengthBytes} bytes of the file's {@link FeedData}. */
+        CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush);
 
         CompletableFuture<?> closeFile();
     }

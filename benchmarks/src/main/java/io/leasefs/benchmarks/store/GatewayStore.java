@@ -132,6 +132,7 @@ public final class GatewayStore implements FeedStore {
         private final OutputStream upload;
         private final InputStream follower;
         private long offset;
+        private long followedOffset;
 
         FollowedUpload(EventLoop loop, String path) throws IOException {
             this.loop = loop;
@@ -144,15 +145,19 @@ public final class GatewayStore implements FeedStore {
         }
 
         @Override
-        public CompletableFuture<?> appendAndFlush(int lengthBytes) {
+        public CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush) {
             return submitCall(loop, () -> {
                 byte[] buffer = new byte[lengthBytes];
                 data.fillBuffer(offset, buffer, lengthBytes);
                 upload.write(buffer);
                 upload.flush();
-                ByteStreams.readFully(follower, buffer);
-                data.verifyBuffer(offset, buffer, lengthBytes);
                 offset += lengthBytes;
+                if (shouldFlush) {
+                    byte[] followedBytes = new byte[Math.toIntExact(offset - followedOffset)];
+                    ByteStreams.readFully(follower, followedBytes);
+                    data.verifyBuffer(followedOffset, followedBytes, followedBytes.length);
+                    followedOffset = offset;
+                }
                 return offset;
             });
         }

@@ -179,14 +179,16 @@ public final class HadoopStore implements FeedStore {
         }
 
         @Override
-        public CompletableFuture<?> appendAndFlush(int lengthBytes) {
+        public CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush) {
             return submitCall(loop, () -> {
                 for (int remaining = lengthBytes; remaining > 0; remaining -= buffer.length) {
                     int count = Math.min(remaining, buffer.length);
                     data.fillBuffer(output.getPos(), buffer, count);
                     output.write(buffer, 0, count);
                 }
-                output.hsync();
+                if (shouldFlush) {
+                    output.hsync();
+                }
                 return output;
             });
         }

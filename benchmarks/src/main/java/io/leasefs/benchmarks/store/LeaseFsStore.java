@@ -160,13 +160,13 @@ public final class LeaseFsStore implements FeedStore {
         }
 
         @Override
-        public CompletableFuture<?> appendAndFlush(int lengthBytes) {
+        public CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush) {
             byte[] pooledBuffer = freeBuffers.pollFirst();
             byte[] buffer = pooledBuffer == null ? new byte[WRITE_BUFFER_BYTES] : pooledBuffer;
-            return writeAndFlush(buffer, lengthBytes);
+            return writeBytes(buffer, lengthBytes, shouldFlush);
         }
 
-        private CompletableFuture<Long> writeAndFlush(byte[] buffer, int lengthBytes) {
+        private CompletableFuture<Long> writeBytes(byte[] buffer, int lengthBytes, boolean shouldFlush) {
             for (int remaining = lengthBytes; remaining > 0; ) {
                 int count = Math.min(remaining, buffer.length);
                 data.fillBuffer(writer.getPosition(), buffer, count);
@@ -174,11 +174,11 @@ public final class LeaseFsStore implements FeedStore {
                 remaining -= count;
                 if (write.state() != CompletableFuture.State.SUCCESS) {
                     int unwrittenBytes = remaining;
-                    return write.thenCompose(_ -> writeAndFlush(buffer, unwrittenBytes));
+                    return write.thenCompose(_ -> writeBytes(buffer, unwrittenBytes, shouldFlush));
                 }
             }
             freeBuffers.addFirst(buffer);
-            return writer.flush();
+            return shouldFlush ? writer.flush() : CompletableFuture.completedFuture(writer.getPosition());
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
 import io.leasefs.benchmarks.measurement.ServerProcesses;
 import io.leasefs.benchmarks.measurement.StartTime;
+import io.leasefs.benchmarks.measurement.WaitLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +22,17 @@ public record LoadDriver(
         Duration warmUpTime,
         Duration duration,
         List<Fault> faults,
-        ServerProcesses serverProcesses) {
+        ServerProcesses serverProcesses,
+        WaitLog readLog) {
+    public LoadDriver(
+            StartTime startTime,
+            Duration warmUpTime,
+            Duration duration,
+            List<Fault> faults,
+            ServerProcesses serverProcesses) {
+        this(startTime, warmUpTime, duration, faults, serverProcesses, WaitLog.NONE);
+    }
+
     public LoadDriver(Duration warmUpTime, Duration duration, List<Fault> faults, ServerProcesses serverProcesses) {
         this(StartTime.IMMEDIATE, warmUpTime, duration, faults, serverProcesses);
     }
@@ -80,7 +91,9 @@ public record LoadDriver(
                         break;
                     }
                     if (dueNanos - originNanos >= 0) {
-                        workerLatencies.recordValue((System.nanoTime() - dueNanos) / 1000);
+                        long completeNanos = System.nanoTime();
+                        workerLatencies.recordValue((completeNanos - dueNanos) / 1000);
+                        readLog.recordWait("read", dueNanos - originNanos, completeNanos - originNanos);
                         workerBytes += byteCount;
                     }
                 }

@@ -7,7 +7,7 @@ import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedData;
 import io.leasefs.benchmarks.store.FeedStore;
-import io.leasefs.benchmarks.stream.ZipfReadLoad;
+import io.leasefs.benchmarks.stream.BackgroundReads;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -38,6 +39,21 @@ class FeedBenchmarkTest {
     private Duration openAheadTime = Duration.ZERO;
     private Duration drainTimeout = Duration.ofSeconds(30);
     private List<Fault> faults = List.of();
+    private Duration flushInterval = Duration.ofMillis(20);
+    private int writesPerFlush = 1;
+    private int generatorCount = 1;
+
+    @Test
+    void pacedWritesAddUpToEachFlushOfThisGeneratorsFeed() throws Exception {
+        flushInterval = Duration.ofMillis(200);
+        writesPerFlush = 7;
+        generatorCount = 2;
+        FeedReport report = runBenchmark();
+        assertThat(report.errors()).isEmpty();
+        assertThat(report.flushWait().count()).isEqualTo(10);
+        assertThat(report.verifiedBytes()).isEqualTo(1000);
+        assertThat(store.unflushedWriteSizes).containsOnly(14);
+    }
 
     @Test
     void verifiesEveryByteAcrossARollOverThatWasOpenedAhead() throws Exception {
@@ -113,22 +129,26 @@ class FeedBenchmarkTest {
                 2,
                 OptionalLong.of(100),
                 1,
-                Duration.ofMillis(20),
+                flushInterval,
                 Duration.ZERO,
-                Duration.ofMillis(200),
+                flushInterval.multipliedBy(10),
                 false,
                 rollOverTimes,
                 openAheadTime,
                 0,
                 1,
                 1,
-                drainTimeout);
+                drainTimeout,
+                writesPerFlush,
+                0,
+                generatorCount);
         return FeedBenchmark.runBenchmark(
-                store, workload, StartTime.IMMEDIATE, ZipfReadLoad.NONE, faults, List::of, recorder);
+                store, workload, StartTime.IMMEDIATE, BackgroundReads.NONE, faults, List::of, recorder);
     }
 
     private static final class MemoryStore implements FeedStore {
         final Map<String, Integer> lengthsByPath = new ConcurrentHashMap<>();
+        final Set<Integer> unflushedWriteSizes = ConcurrentHashMap.newKeySet();
         Function<EventLoop, CompletableFuture<?>> flushResult = _ -> DONE;
         UnaryOperator<byte[]> contentFilter = content -> content;
 
@@ -136,8 +156,12 @@ class FeedBenchmarkTest {
         public Client openClient(EventLoop loop) {
             return (path, _) -> CompletableFuture.completedFuture(new Writer() {
                 @Override
-                public CompletableFuture<?> appendAndFlush(int lengthBytes) {
+                public CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush) {
                     lengthsByPath.merge(path, lengthBytes, Integer::sum);
+                    if (!shouldFlush) {
+                        unflushedWriteSizes.add(lengthBytes);
+                        return DONE;
+                    }
                     return flushResult.apply(loop);
                 }
 

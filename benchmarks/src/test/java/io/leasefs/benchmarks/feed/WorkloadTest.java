@@ -56,6 +56,9 @@ class WorkloadTest {
                 7,
                 1,
                 1,
-                second);
+                second,
+                1,
+                0,
+                1);
     }
 }
