@@ -28,6 +28,7 @@ import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadBackup;
@@ -48,6 +49,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class MetadataServer implements LogStateMachine, OverviewCollector.Source {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+    private static final String LOST_REVOCATION_MESSAGE =
+            "the leader's log may lack this token's revocation; use the root token";
 
     private final EventLoop loop;
     private final Executor workerPool;
@@ -180,7 +183,15 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     /** Serves a request that {@link AccessFilter} has authorized. */
     private void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
-        if (request.hasGetStatus()) {
+        Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
+        if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
+            // Until a quorum confirms the loss, this leader may just be deposed.
+            callback.accept(
+                    serviceRefusal.getCode() == ErrorCode.NOT_LEADER
+                            ? Responses.NOT_LEADER
+                            : Responses.wrapFailure(LeaseFsException.createFailure(
+                                    ErrorCode.UNAUTHENTICATED, "%s", LOST_REVOCATION_MESSAGE)));
+        } else if (request.hasGetStatus()) {
             callback.accept(MetadataResponse.newBuilder()
                     .setClusterStatus(describeCluster())
                     .build());
@@ -191,11 +202,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             editLog.readBackupPart(request.getAdmin().getReadBackup(), callback);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
-        } else if (request.hasAdmin()
-                && leader.mayLackEdits()
-                && state.getTokens().findToken(Token.computeHash(request.getToken())) != null) {
-            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
-                    ErrorCode.UNAVAILABLE, "the leader's log may lack this token's revocation; use the root token")));
+        } else if (request.hasAdmin() && serviceRefusal != null && hasCreatedToken(request)) {
+            callback.accept(Responses.wrapFailure(
+                    LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.getAdmin().hasReadBackup()) {
             startBackup(leader, request.getAdmin().getReadBackup(), callback);
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {
@@ -207,6 +216,10 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         } else {
             leader.handleRequest(connection, request, callback);
         }
+    }
+
+    private boolean hasCreatedToken(MetadataRequest request) {
+        return state.getTokens().findToken(Token.computeHash(request.getToken())) != null;
     }
 
     private void startBackup(Leader currentLeader, ReadBackup request, Consumer<MetadataResponse> callback) {

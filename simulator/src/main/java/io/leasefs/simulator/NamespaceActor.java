@@ -130,6 +130,10 @@ final class NamespaceActor extends Actor {
                 .map(status -> Map.entry(status.path(), toEntry(status)))
                 .toList();
         long entry = version.paths().getEntry(path);
+        if (entry > 0 && !startAfterName.isEmpty()) {
+            // A file has replaced the directory, which ends the listing.
+            return page.equals(new ListingPage(List.of(), false, true));
+        }
         if (entry != PathModel.DIRECTORY || !page.isDirectory()) {
             return !page.isDirectory() && entries.equals(List.of(Map.entry(path, entry)));
         }

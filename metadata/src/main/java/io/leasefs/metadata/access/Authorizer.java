@@ -59,6 +59,10 @@ final class Authorizer {
         for (Access access : AccessPolicy.listRequiredAccess(request)) {
             checkAccess(state, token, access);
         }
+        // Entries of the previous log format are applied without this check.
+        if (!state.isLogFormatCurrent() && !token.record().getCanAdminister()) {
+            state.getRetentionGuard().checkEdit(request.getEdit());
+        }
     }
 
     @Nullable

@@ -8,8 +8,8 @@ import java.time.Duration;
  * How long deleted files can be restored.
  *
  * @param period the time after which an entry is purged
- * @param maxFileCount bounds the memory of the trash: an entry is purged early once more files and directories than
- *     this were deleted after it
+ * @param maxFileCount bounds the memory of the trash: it holds this many deleted files and directories beside its
+ *     largest tree, and this many expired files
  */
 public record TrashSettings(Duration period, long maxFileCount) {
     public static final TrashSettings DEFAULT = new TrashSettings(Duration.ofDays(1), 1_000_000);

@@ -94,20 +94,15 @@ public final class LifecycleManager {
     /** Sets {@code trash} and adds {@code alerts}. */
     public void describeLifecycle(ClusterStatus.Builder status) {
         purger.describeTrash(status);
-        if (hasPolicies() && getExpiryAllowance() == 0) {
+        String delayedPath = scanner.findDelayedDirectory();
+        if (delayedPath != null) {
             status.addAlerts(
                     Alerts.createAlert(
                             "retention_delayed",
-                            "Expired files are kept, because the number of trash entries has reached half of trash.max.files.",
+                            "Expired files in %s are kept, because that directory has used its share of trash.max.files."
+                                    .formatted(delayedPath),
                             "Check the retention periods. Then run `leasefs trash empty`, shorten trash.period, or raise trash.max.files."));
         }
-    }
-
-    /** Returns how many files may expire now. Retention never evicts, so a mistaken policy can be undone in full. */
-    private long getExpiryAllowance() {
-        return Math.max(
-                0,
-                settings.maxFileCount() / 2 - namespace.getTrash().getEntries().size());
     }
 
     private boolean hasPolicies() {
@@ -133,7 +128,8 @@ public final class LifecycleManager {
         if (editsInFlight.contains(Edit.OperationCase.EXPIRE_FILES)) {
             return;
         }
-        List<Long> fileIds = scanner.findExpiredFiles(clock.getMillis(), getExpiryAllowance());
+        List<Long> fileIds =
+                scanner.findExpiredFiles(clock.getMillis(), new ExpiryBudget(namespace, settings.maxFileCount()));
         if (!fileIds.isEmpty()) {
             proposeEdit(Edit.newBuilder().setExpireFiles(InodeIds.newBuilder().addAllIds(fileIds)), () -> {});
         }

@@ -23,17 +23,25 @@ final class RetentionScanner {
     private @Nullable TreeCursor cursor;
     private long directoryId;
     private long nextPassMillis;
+    private @Nullable String delayedPath;
+    private @Nullable String previousDelayedPath;
 
     RetentionScanner(Namespace namespace) {
         this.namespace = namespace;
     }
 
-    /** Continues the traversal, and returns at most {@code maxFileCount} files. */
-    List<Long> findExpiredFiles(long clockMillis, long maxFileCount) {
+    /** Returns a directory whose expired files the budget refused in this pass or the previous one, or null. */
+    @Nullable
+    String findDelayedDirectory() {
+        return delayedPath != null ? delayedPath : previousDelayedPath;
+    }
+
+    /** Continues the traversal, and returns the expired files that {@code budget} admits. */
+    List<Long> findExpiredFiles(long clockMillis, ExpiryBudget budget) {
         var fileIds = new ArrayList<Long>();
-        int fileLimit = (int) Math.min(maxFileCount, MAX_FILES_PER_CALL);
+
         int stepCount = 0;
-        while (stepCount++ < STEPS_PER_CALL && fileIds.size() < fileLimit) {
+        while (stepCount++ < STEPS_PER_CALL && fileIds.size() < MAX_FILES_PER_CALL) {
             if (cursor == null) {
                 cursor = openNextDirectory(clockMillis);
                 if (cursor == null) {
@@ -48,9 +56,13 @@ final class RetentionScanner {
                 cursor = null;
                 continue;
             }
-            stepCount += cursor.visitInodes(Math.min(STEPS_PER_BATCH, fileLimit - fileIds.size()), inode -> {
+            stepCount += cursor.visitInodes(Math.min(STEPS_PER_BATCH, MAX_FILES_PER_CALL - fileIds.size()), inode -> {
                 if (inode instanceof FileInode file && Retention.hasExpired(file, periodMillis, clockMillis)) {
-                    fileIds.add(file.id());
+                    if (budget.tryAdmitFile(file, directoryId)) {
+                        fileIds.add(file.id());
+                    } else if (delayedPath == null) {
+                        delayedPath = namespace.describeInode(namespace.getInode(file.parentId()));
+                    }
                 }
                 return inode instanceof DirectoryInode child && child.retentionMillis() == Retention.INHERITED;
             });
@@ -65,6 +77,8 @@ final class RetentionScanner {
                 return null;
             }
             nextPassMillis = clockMillis + MIN_PASS_INTERVAL_MILLIS;
+            previousDelayedPath = delayedPath;
+            delayedPath = null;
         }
         directoryId = namespace.findPolicyDirectoryIdAfter(directoryId);
         return directoryId == 0 ? null : new TreeCursor(namespace, directoryId);

@@ -5,17 +5,20 @@ import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
+import io.leasefs.metadata.namespace.TrashUsage;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.TrashStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the trash entries to purge, the oldest first: those whose period has ended, and those that are evicted
- * because the cluster is nearly full or the trash holds too many files.
+ * Chooses the trash entries to purge: those whose period has ended, and, while the cluster is nearly full or the
+ * trash holds too many files, the oldest ones of the directory that has the most in the trash.
  */
 final class TrashPurger {
     private static final Logger LOG = LoggerFactory.getLogger(TrashPurger.class);
@@ -59,25 +62,64 @@ final class TrashPurger {
                     clockMillis + (shortageBytes > 0 ? EVICTION_INTERVAL_MILLIS : SPACE_CHECK_INTERVAL_MILLIS);
         }
         var entryIds = new ArrayList<Long>();
-        long newerInodeCount = trash.getInodeCount();
         for (TrashEntry entry : Iterables.limit(trash.getEntries(), TrashEditor.MAX_PURGES_PER_EDIT)) {
-            newerInodeCount -= entry.size().getInodeCount();
             if (clockMillis - entry.deletionClockMillis() <= settings.period().toMillis()) {
-                if (shortageBytes > 0) {
-                    recordEviction(clockMillis, "the cluster was nearly full");
-                } else if (newerInodeCount > settings.maxFileCount()) {
-                    recordEviction(clockMillis, "the trash exceeded trash.max.files");
-                } else {
-                    break;
-                }
+                break;
             }
             entryIds.add(entry.id());
-            // An entry of unknown size may be enough.
-            shortageBytes = entry.size().getIsLowerBound()
-                    ? 0
-                    : Math.max(0, shortageBytes - entry.size().getByteCount());
+            reduceShortage(entry);
+        }
+        if (!entryIds.isEmpty()) {
+            return entryIds;
+        }
+        return shortageBytes > 0 ? evictForSpace(clockMillis) : evictForFileCount(clockMillis);
+    }
+
+    private List<Long> evictForSpace(long clockMillis) {
+        return chooseEvictions(trash.getBytes(), () -> shortageBytes > 0, entry -> {
+            recordEviction(clockMillis, "the cluster was nearly full");
+            reduceShortage(entry);
+        });
+    }
+
+    /** The largest tree is not counted, so that one mistaken {@code rm -r} of any size can be undone. */
+    private List<Long> evictForFileCount(long clockMillis) {
+        TrashUsage usage = trash.getDeletedInodes();
+        TrashEntry largestTree = trash.findLargestTree();
+        if (largestTree != null) {
+            usage.removeEntry(largestTree);
+        }
+        List<Long> entryIds = chooseEvictions(
+                usage,
+                () -> usage.getTotalWeight() > settings.maxFileCount(),
+                _ -> recordEviction(clockMillis, "the trash exceeded trash.max.files"));
+        if (largestTree != null) {
+            usage.addEntry(largestTree);
         }
         return entryIds;
+    }
+
+    /** Each choice sees {@code usage} without the earlier ones, and the call leaves it unchanged. */
+    private List<Long> chooseEvictions(TrashUsage usage, BooleanSupplier needsEviction, Consumer<TrashEntry> listener) {
+        var entries = new ArrayList<TrashEntry>();
+        while (entries.size() < TrashEditor.MAX_PURGES_PER_EDIT && needsEviction.getAsBoolean()) {
+            TrashEntry entry = trash.findEntry(usage.findEntryIdToEvict());
+            if (entry == null) {
+                break;
+            }
+            usage.removeEntry(entry);
+            entries.add(entry);
+            listener.accept(entry);
+        }
+        entries.forEach(usage::addEntry);
+        return entries.stream().map(TrashEntry::id).toList();
+    }
+
+    /** An entry of unknown size may be enough. */
+    private void reduceShortage(TrashEntry entry) {
+        shortageBytes = entry.size().getIsLowerBound()
+                ? 0
+                : Math.max(0, shortageBytes - entry.size().getByteCount());
     }
 
     boolean isSpaceReturning(long clockMillis) {
@@ -95,7 +137,7 @@ final class TrashPurger {
 
     private void recordEviction(long clockMillis, String cause) {
         if (clockMillis >= nextWarningMillis) {
-            LOG.warn("Purging the oldest trash entries early, because {}", cause);
+            LOG.warn("Purging trash entries early, because {}", cause);
         }
         evictedEntryCount++;
         nextWarningMillis = clockMillis + WARNING_INTERVAL_MILLIS;

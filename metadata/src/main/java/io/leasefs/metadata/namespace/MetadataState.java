@@ -45,6 +45,7 @@ public final class MetadataState {
     private final UploadEditor uploadEditor;
     private final NamespaceLoader namespaceLoader;
     private final Retention retention;
+    private final RetentionGuard retentionGuard;
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
     private Maintenance maintenance;
@@ -64,6 +65,7 @@ public final class MetadataState {
         trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
         namespaceLoader = new NamespaceLoader(namespace, idAllocator, trashEditor);
         retention = new Retention(namespace);
+        retentionGuard = new RetentionGuard(namespace);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
         header.getTokensList().forEach(tokens::loadToken);
@@ -160,6 +162,10 @@ public final class MetadataState {
 
     public Retention getRetention() {
         return retention;
+    }
+
+    public RetentionGuard getRetentionGuard() {
+        return retentionGuard;
     }
 
     private TrashEditor getTrashEditor() {
@@ -268,6 +274,9 @@ public final class MetadataState {
 
     private MetadataResponse applyClientEdit(EditRequest request, long timeMillis) throws LeaseFsException {
         long sessionId = request.getSessionId();
+        if (isLogFormatCurrent && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
+            retentionGuard.checkEdit(request);
+        }
         switch (request.getOperationCase()) {
             case CREATE -> {
                 return createResponse(EditResult.newBuilder()

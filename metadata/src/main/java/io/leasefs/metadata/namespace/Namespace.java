@@ -35,6 +35,7 @@ public final class Namespace {
     private final LongAVLTreeSet detachedDirectoryIds = new LongAVLTreeSet();
     private final LongAVLTreeSet policyDirectoryIds = new LongAVLTreeSet();
     private final TrashIndex trash = new TrashIndex();
+    private final SubtreeCounts policyCounts = new SubtreeCounts(this::getInode);
     private final IdAllocator idAllocator;
     private final StateListener listener;
     private final Supplier<TrashEditor> trashEditor;
@@ -103,6 +104,11 @@ public final class Namespace {
     public long findPolicyDirectoryIdAfter(long directoryId) {
         LongIterator ids = policyDirectoryIds.iterator(directoryId);
         return ids.hasNext() ? ids.nextLong() : 0;
+    }
+
+    /** Returns the counts of the directories that have a retention policy. */
+    SubtreeCounts getPolicyCounts() {
+        return policyCounts;
     }
 
     /** Returns an inode that is known to exist, such as a child of a directory. */
@@ -210,7 +216,7 @@ public final class Namespace {
                 removeFile(requireNonNull(findFile(file.id())));
                 return;
             }
-            removeChild(existing.parentId(), existing.name(), timeMillis);
+            removeChild(existing, timeMillis);
             removeFile(existing);
         }
         linkFile(file, new Target(target.path(), target.parentId(), null), timeMillis);
@@ -256,7 +262,7 @@ public final class Namespace {
             deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
         }
         long parentId = target.parentId();
-        removeChild(source.parentId(), sourcePath.getName(), timeMillis);
+        removeChild(source, timeMillis);
         addChild(parentId, targetPath.getName(), source.id(), timeMillis);
         inodes.putInode(source.withLink(parentId, targetPath.getName()));
     }
@@ -279,14 +285,14 @@ public final class Namespace {
             moveToTrash(inode, path.toString(), cause, timeMillis);
             return;
         }
-        removeChild(inode.parentId(), path.getName(), timeMillis);
+        removeChild(inode, timeMillis);
         discardInode(inode);
         reclaimInodes(INLINE_RECLAIM_COUNT);
     }
 
     void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {
         if (inode.parentId() != Inode.NO_PARENT_ID) {
-            removeChild(inode.parentId(), inode.name(), timeMillis);
+            removeChild(inode, timeMillis);
         }
         Inode content = inode.withLink(Inode.TRASH_PARENT_ID, path);
         inodes.putInode(content);
@@ -330,6 +336,7 @@ public final class Namespace {
             DirectoryInode directory = getDirectory(detachedDirectoryIds.firstLong());
             if (directory.childIds().isEmpty()) {
                 detachedDirectoryIds.remove(directory.id());
+                policyCounts.onDirectoryReclaimed(directory.id());
                 policyDirectoryIds.remove(directory.id());
                 inodes.removeInode(directory.id());
             } else {
@@ -401,10 +408,12 @@ public final class Namespace {
 
     private void addChild(long parentId, String name, long childId, long timeMillis) {
         touchDirectory(parentId, timeMillis).childIds().putChild(name, childId);
+        policyCounts.onChildAdded(parentId, childId);
     }
 
-    private void removeChild(long parentId, String name, long timeMillis) {
-        touchDirectory(parentId, timeMillis).childIds().removeChild(name);
+    private void removeChild(Inode child, long timeMillis) {
+        touchDirectory(child.parentId(), timeMillis).childIds().removeChild(child.name());
+        policyCounts.onChildRemoved(child.parentId(), child.id());
     }
 
     private DirectoryInode touchDirectory(long id, long timeMillis) {
@@ -416,7 +425,8 @@ public final class Namespace {
         return directory;
     }
 
-    private @Nullable Inode findChild(DirectoryInode directory, String name) {
+    @Nullable
+    Inode findChild(DirectoryInode directory, String name) {
         return inodes.findInode(directory.childIds().findId(name));
     }
 

@@ -75,6 +75,9 @@ final class NamespaceLoader {
             checkAncestors(namespace.getDirectory(directoryId), rootedDirectoryIds);
         }
         indexesByDirectoryId.clear();
+        for (long id = 0; (id = namespace.findPolicyDirectoryIdAfter(id)) != 0; ) {
+            namespace.getPolicyCounts().addMarks(id, 1);
+        }
     }
 
     private DirectoryIndex getIndex(long directoryId) {

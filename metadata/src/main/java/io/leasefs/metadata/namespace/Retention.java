@@ -66,7 +66,11 @@ public final class Retention {
         if (!(namespace.resolvePath(path) instanceof DirectoryInode directory)) {
             throw LeaseFsException.create(ErrorCode.NOT_DIRECTORY, "%s is not a directory", path);
         }
-        namespace.putDirectory(directory.withRetention(policy.getKeepsForever() ? FOREVER : periodMillis));
+        long retentionMillis = policy.getKeepsForever() ? FOREVER : periodMillis;
+        namespace.putDirectory(directory.withRetention(retentionMillis));
+        namespace
+                .getPolicyCounts()
+                .addMarks(directory.id(), Long.signum(retentionMillis) - Long.signum(directory.retentionMillis()));
     }
 
     /** Skips the candidates that were reopened, moved, deleted or given a longer period after the leader chose them. */

@@ -61,6 +61,12 @@ public final class TokenTable {
         return entriesByHash.get(secretHash);
     }
 
+    /** Returns whether the owner of a session has the admin permission. */
+    boolean isAdministrator(ByteString ownerTokenHash) {
+        TokenEntry entry = entriesByHash.get(ownerTokenHash);
+        return entry == null ? ownerTokenHash.isEmpty() : entry.record().getCanAdminister();
+    }
+
     /** Returns the owner of a session that {@code token} opens. The token was authenticated in this same state. */
     public ByteString getSessionOwnerHash(ByteString token) {
         ByteString hash = Token.computeHash(token);

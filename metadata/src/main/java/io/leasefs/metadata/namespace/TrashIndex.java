@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import com.google.common.collect.Iterators;
 import io.leasefs.metadata.wire.TreeSize;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.wire.DeletionCause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,6 +25,15 @@ public final class TrashIndex {
     private final Long2ObjectAVLTreeMap<TrashEntry> entriesById = new Long2ObjectAVLTreeMap<>();
     private final TreeMap<PathKey, TrashEntry> entriesByPath = new TreeMap<>(PATH_ORDER);
     private final TreeSet<Long> unmeasuredEntryIds = new TreeSet<>();
+    private final TreeSet<TrashEntry> treesBySize = new TreeSet<>(
+            Comparator.<TrashEntry>comparingLong(entry -> entry.size().getInodeCount())
+                    .thenComparingLong(TrashEntry::id));
+    private final TrashUsage deletedInodes = new TrashUsage(
+            entry -> entry.cause() == DeletionCause.EXPIRED ? 0 : entry.size().getInodeCount());
+    private final TrashUsage expiredFiles = new TrashUsage(entry -> entry.cause() == DeletionCause.EXPIRED ? 1 : 0);
+    private final TrashUsage bytes = new TrashUsage(entry -> entry.size().getIsLowerBound()
+            ? Math.max(1, entry.size().getByteCount())
+            : entry.size().getByteCount());
     private long inodeCount;
     private long fileCount;
     private long byteCount;
@@ -70,6 +80,25 @@ public final class TrashIndex {
         return byteCount;
     }
 
+    /** Returns the numbers of files and directories that clients have deleted or replaced. */
+    public TrashUsage getDeletedInodes() {
+        return deletedInodes;
+    }
+
+    /** Returns the numbers of files that retention has moved to the trash. */
+    public TrashUsage getExpiredFiles() {
+        return expiredFiles;
+    }
+
+    /** Returns the byte counts of all entries. An entry of unknown size counts at least 1. */
+    public TrashUsage getBytes() {
+        return bytes;
+    }
+
+    public @Nullable TrashEntry findLargestTree() {
+        return treesBySize.isEmpty() ? null : treesBySize.last();
+    }
+
     long getLastEntryId() {
         return entriesById.isEmpty() ? 0 : entriesById.lastLongKey();
     }
@@ -90,6 +119,12 @@ public final class TrashIndex {
         if (entry.size().getIsLowerBound()) {
             unmeasuredEntryIds.add(entry.id());
         }
+        if (entry.size().getInodeCount() > 1) {
+            treesBySize.add(entry);
+        }
+        deletedInodes.addEntry(entry);
+        expiredFiles.addEntry(entry);
+        bytes.addEntry(entry);
         addToTotals(entry.size(), 1);
     }
 
@@ -97,6 +132,10 @@ public final class TrashIndex {
         entriesById.remove(entry.id());
         entriesByPath.remove(new PathKey(entry.name(), entry.id()));
         unmeasuredEntryIds.remove(entry.id());
+        treesBySize.remove(entry);
+        deletedInodes.removeEntry(entry);
+        expiredFiles.removeEntry(entry);
+        bytes.removeEntry(entry);
         addToTotals(entry.size(), -1);
     }
 

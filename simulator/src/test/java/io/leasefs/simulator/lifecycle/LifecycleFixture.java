@@ -9,6 +9,7 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.metadata.config.TrashSettings;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -56,6 +58,11 @@ abstract class LifecycleFixture {
                     .toArray(CompletableFuture[]::new)));
         }
         return paths;
+    }
+
+    AsyncClient createClient(String tokenName, Permission permission) throws IOException {
+        return asyncClient.withToken(
+                cluster.waitForResult(asyncClient.createToken(tokenName, Set.of(permission), List.of("/"))));
     }
 
     void deletePath(String path) throws IOException {

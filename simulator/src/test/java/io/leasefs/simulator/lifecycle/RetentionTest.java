@@ -1,16 +1,21 @@
 package io.leasefs.simulator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.client.AsyncClient;
 import io.leasefs.client.RetentionPolicies;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Retention, through the client of a simulated cluster. */
@@ -93,6 +98,58 @@ final class RetentionTest extends LifecycleFixture {
             assertThat(cluster.waitForResult(asyncClient.emptyTrash("/"))).isEqualTo(expectedCount);
         }
         assertThat(cluster.listFiles()).isEmpty();
+    }
+
+    @Test
+    void expiresFilesWhileOtherDirectoriesFillTheTrash() throws IOException {
+        createEmptyFiles("/cameras/expiring", MAX_TRASH_FILES);
+        setRetention("/cameras", RetentionPolicies.ofPeriod(Duration.ofSeconds(1)));
+        for (String path : createEmptyFiles("/deleting", MAX_TRASH_FILES + 100)) {
+            deletePath(path);
+        }
+        createEmptyFiles("/cameras/quiet", 50);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listTrash("/cameras/quiet")).hasSize(50);
+        assertThat(listTrash("/cameras/expiring")).hasSize(MAX_TRASH_FILES / 2);
+    }
+
+    @Test
+    void onlyAdministratorWeakensRetention() throws IOException {
+        for (String path : List.of("/c/evidence/1", "/c/evidence/2", "/c/day/1", "/c/old/short/1", "/unlimited")) {
+            writeFile(path);
+        }
+        for (String path : List.of("/c/nested/empty", "/c/plain")) {
+            cluster.waitForResult(asyncClient.createDirectory(path, true));
+        }
+        setRetention("/c", POLICY);
+        setRetention("/c/evidence", RetentionPolicies.FOREVER);
+        setRetention("/c/nested/empty", RetentionPolicies.FOREVER);
+        setRetention("/c/old/short", RetentionPolicies.ofPeriod(PERIOD.dividedBy(2)));
+        deletePath("/c/old");
+        cluster.waitForResult(asyncClient.renamePath("/c/nested", "/c/day/nested", false));
+        AsyncClient writer = createClient("writer", Permission.WRITE);
+        cluster.waitForResult(writer.deletePath("/c/evidence/2", false));
+
+        for (CompletableFuture<Void> result : List.of(
+                writer.deletePath("/c/day/nested/empty", false),
+                writer.deletePathPermanently("/c/day", true),
+                writer.renamePath("/c/day/nested/empty", "/c/renamed", false),
+                writer.renamePath("/c/day", "/c/renamed", false),
+                writer.renamePath("/c/plain", "/c/day/nested/empty", true),
+                writer.renamePath("/c/evidence/1", "/c/1", false),
+                writer.renamePath("/unlimited", "/c/1", false),
+                writer.restorePath("/c/evidence/2", 0, "/c/new/2"),
+                writer.restorePath("/c/old", 0, "/c/evidence/old"))) {
+            assertThatThrownBy(() -> cluster.waitForResult(result))
+                    .isInstanceOf(PermissionDeniedException.class)
+                    .hasMessageContaining("only an admin");
+        }
+
+        cluster.waitForResult(writer.restorePath("/c/evidence/2", 0, "/c/evidence/2"));
+        cluster.waitForResult(writer.renamePath("/c/day/1", "/c/evidence/3", false));
+        cluster.waitForResult(createClient("admin", Permission.ADMIN).deletePath("/c/day/nested", true));
+        cluster.waitForResult(writer.deletePath("/c/day", true));
     }
 
     private void assertExpiresAfterPeriod(String path) throws IOException {

@@ -16,6 +16,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,32 +131,46 @@ final class TrashTest extends LifecycleFixture {
                 .containsExactly("/door.ts", "/door0", "/doorbell/1.ts");
     }
 
-    @Test
-    void evictsOnlyEntriesThatTooManyDeletionsFollow() throws IOException {
-        writeFile("/old");
-        deletePath("/old");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evictsOnlyTheOldestEntriesOfTheDirectoryThatFillsTheTrash(boolean hasDirectoryPerFile) throws IOException {
+        for (String path : createEmptyFiles("/cameras/quiet", 50)) {
+            deletePath(path);
+        }
         createEmptyFiles("/tree", MAX_TRASH_FILES + 1);
-
         deletePath("/tree");
+        IntFunction<String> pathFactory = index -> "/cameras/live/" + index + (hasDirectoryPerFile ? "/a" : "");
+        for (int index = 0; index < MAX_TRASH_FILES + 100; index++) {
+            client.writeFile(pathFactory.apply(index), new byte[0]);
+            deletePath(pathFactory.apply(index));
+        }
         cluster.runFor(Duration.ofSeconds(5));
 
-        assertThat(listTrash("/")).extracting(TrashEntryStatus::getPath).containsExactly("/tree");
+        assertThat(listTrash("/cameras/quiet")).hasSize(50);
+        assertThat(listTrash("/tree")).hasSize(1);
+        assertThat(listTrash("/cameras/live")).hasSize(MAX_TRASH_FILES - 50);
+        if (!hasDirectoryPerFile) {
+            assertThat(listTrash(pathFactory.apply(149))).isEmpty();
+            assertThat(listTrash(pathFactory.apply(150))).hasSize(1);
+        }
         assertThat(cluster.waitForResult(asyncClient.getClusterStatus())
                         .getTrash()
                         .getEvictedEntryCount())
-                .isOne();
+                .isEqualTo(150);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 400})
     void givesUpOldestEntriesSoThatARecordingContinues(int flushIntervalMillis) throws IOException {
         limitDiskCapacity(cluster.getChunkServers(), 32 << 20);
+        writeFile("/quiet/a");
+        deletePath("/quiet/a");
         for (int index = 10; index < 40; index++) {
             client.writeFile("/old/" + index, cluster.generateBytes(1 << 20));
             deletePath("/old/" + index);
             cluster.runFor(Duration.ofSeconds(1));
         }
-        assertThat(listTrash("/")).hasSize(30);
+        assertThat(listTrash("/")).hasSize(31);
 
         SimulatedClient.BlockingWriter writer = client.createFile("/live");
         for (int index = 0; index < 450; index++) {
@@ -166,7 +181,7 @@ final class TrashTest extends LifecycleFixture {
         assertThat(listTrash("/"))
                 .extracting(TrashEntryStatus::getPath)
                 .doesNotContain("/old/10")
-                .contains("/old/39");
+                .contains("/old/39", "/quiet/a");
     }
 
     @Test

@@ -138,6 +138,8 @@ final class OperatorDecisionTest {
         var alert = fixture.waitForAlert("metadata_loss", "has seen");
         fixture.runCommand("admin", "accept-metadata-loss", "--config=" + writeClientConfig(revokedToken))
                 .assertFailure("use the root token");
+        fixture.runCommand("admin", "status", "--config=" + writeClientConfig(revokedToken))
+                .assertFailure("use the root token");
         fixture.runRemedy(alert, "admin", "accept-metadata-loss");
 
         assertThat(fixture.verifyFile("/kept", CONTENT)).isEqualTo(FILE_BYTES);
