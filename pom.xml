@@ -24,6 +24,7 @@
     <module>simulator</module>
     <module>http</module>
     <module>gateway</module>
+    <module>mount</module>
     <module>monitoring</module>
     <module>hadoop</module>
     <module>cli</module>

@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-mount</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
       <artifactId>leasefs-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

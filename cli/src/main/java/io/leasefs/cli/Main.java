@@ -21,6 +21,7 @@ import io.leasefs.cli.file.RetentionCommand;
 import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
 import io.leasefs.cli.file.TrashCommand;
+import io.leasefs.cli.mount.MountCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.GatewayCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
@@ -53,6 +54,7 @@ public final class Main {
             GetCommand.class,
             CatCommand.class,
             TailCommand.class,
+            MountCommand.class,
             ListCommand.class,
             MakeDirectoryCommand.class,
             MoveCommand.class,

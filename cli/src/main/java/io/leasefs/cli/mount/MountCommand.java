@@ -1,0 +1,50 @@
+package io.leasefs.cli.mount;
+
+import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.mount.ClusterFileSystem;
+import io.leasefs.mount.fuse.FuseSession;
+import io.leasefs.protocol.FilePath;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "mount", description = "Serve a read-only mount until it is unmounted, or until a signal.")
+public final class MountCommand extends ClientCommand {
+    @Parameters(paramLabel = "DIRECTORY", description = "An existing local directory.")
+    Path directory;
+
+    @Option(names = "--path", paramLabel = "PATH", description = "The directory to mount (default: /).")
+    FilePath rootPath = FilePath.ROOT;
+
+    @Option(names = "--allow-other", description = "Let every local user read with this command's token.")
+    boolean allowsOtherUsers;
+
+    @Override
+    protected void runWithClient(LeaseFsClient client) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            throw new IOException(directory + " is not a local directory");
+        }
+        FuseSession session = FuseSession.mountDirectory(
+                directory.toRealPath(),
+                new ClusterFileSystem(client, rootPath),
+                allowsOtherUsers,
+                ErrorMessages::printError);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            session.unmountDirectory();
+            Runtime.getRuntime().halt(0);
+        }));
+        System.err.printf("%s is mounted on %s%n", rootPath, directory);
+        try {
+            session.waitUntilUnmounted();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while serving " + directory);
+        }
+    }
+}

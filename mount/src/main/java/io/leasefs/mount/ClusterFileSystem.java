@@ -1,0 +1,177 @@
+package io.leasefs.mount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.mount.fuse.ErrnoException;
+import io.leasefs.mount.fuse.FuseOperations;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One directory of a cluster as a read-only file system. The kernel caches the names and attributes of directories
+ * and closed files for a second, but every open checks that the path still names its node. A live file has no cache.
+ */
+public final class ClusterFileSystem implements FuseOperations {
+    private static final Duration CACHE_TIMEOUT = Duration.ofSeconds(1);
+
+    private record OpenFile(Node node, LeaseFsInputStream input) {}
+
+    private interface ClientCall<T> {
+        T callClient() throws IOException;
+    }
+
+    private final LeaseFsClient client;
+    private final NodeTable nodes;
+    private final AtomicLong lastHandleId = new AtomicLong();
+    private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
+    private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
+
+    public ClusterFileSystem(LeaseFsClient client, FilePath rootPath) throws IOException {
+        FileStatus root = client.getStatus(rootPath.toString());
+        if (!root.isDirectory()) {
+            throw new IOException(rootPath + " is not a directory");
+        }
+        this.client = client;
+        this.nodes = new NodeTable(root);
+    }
+
+    @Override
+    public Attributes lookUpName(long parentNodeId, String name) throws IOException {
+        String path = nodes.getNode(parentNodeId).getChildPath(name);
+        if (name.getBytes(UTF_8).length > FilePath.MAX_NAME_BYTES) {
+            throw new ErrnoException(ErrnoException.ENAMETOOLONG, path);
+        }
+        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> client.getStatus(path));
+        return createAttributes(nodes.recordLookup(status), status.length());
+    }
+
+    @Override
+    public void forgetNode(long nodeId, long lookupCount) {
+        nodes.forgetLookups(nodeId, lookupCount);
+    }
+
+    /** A name's own timeout makes the kernel look it up again, so only a live file needs the cluster here. */
+    @Override
+    public Attributes getAttributes(long nodeId) throws IOException {
+        Node node = nodes.getNode(nodeId);
+        if (!node.identity.isGrowing()) {
+            return createAttributes(node, node.status.length());
+        }
+        // A stream finds its file after a rename too.
+        for (LeaseFsInputStream input : node.openStreams) {
+            synchronized (input) {
+                if (node.openStreams.contains(input)) {
+                    return createAttributes(node, refreshLength(input));
+                }
+            }
+        }
+        FileStatus status = translateErrors(ErrnoException.ESTALE, () -> client.getStatus(node.status.path()));
+        if (status.inodeId() != node.identity.inodeId()) {
+            throw new ErrnoException(ErrnoException.ESTALE, status.path());
+        }
+        return createAttributes(node, status.length());
+    }
+
+    @Override
+    public FileHandle openFile(long nodeId) throws IOException {
+        Node node = nodes.getNode(nodeId);
+        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openFile(node.status.path()));
+        Node.Identity identity = node.identity;
+        boolean hasChanged =
+                !identity.isGrowing() && (input.isFileOpen() || input.getLength() != identity.closedLength());
+        if (input.getFileId() != identity.inodeId() || hasChanged) {
+            input.close();
+            throw new ErrnoException(ErrnoException.ESTALE, node.status.path());
+        }
+        long handleId = lastHandleId.incrementAndGet();
+        node.openStreams.add(input);
+        openFiles.put(handleId, new OpenFile(node, input));
+        return new FileHandle(handleId, !identity.isGrowing());
+    }
+
+    @Override
+    public void readFile(long handleId, long offset, ByteBuffer target) throws IOException {
+        OpenFile file = requireNonNull(openFiles.get(handleId));
+        LeaseFsInputStream input = file.input();
+        synchronized (input) {
+            boolean isPastKnownLength = offset + target.remaining() > input.getLength();
+            long length =
+                    file.node().identity.isGrowing() && isPastKnownLength ? refreshLength(input) : input.getLength();
+            if (offset < length) {
+                target.limit((int) Math.min(target.limit(), length - offset));
+                input.seek(offset);
+                while (target.hasRemaining()) {
+                    translateErrors(ErrnoException.ESTALE, () -> input.read(target));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void closeFile(long handleId) {
+        OpenFile file = requireNonNull(openFiles.remove(handleId));
+        synchronized (file.input()) {
+            file.node().openStreams.remove(file.input());
+            file.input().close();
+        }
+    }
+
+    @Override
+    public long openDirectory(long nodeId) {
+        long handleId = lastHandleId.incrementAndGet();
+        openDirectories.put(handleId, new OpenDirectory(client, nodes.getNode(nodeId).status));
+        return handleId;
+    }
+
+    @Override
+    public @Nullable DirectoryEntry getDirectoryEntry(long handleId, long index) throws IOException {
+        OpenDirectory directory = requireNonNull(openDirectories.get(handleId));
+        // The C library would take ENOENT for the end of the listing.
+        return translateErrors(ErrnoException.ESTALE, () -> Optional.ofNullable(directory.getEntry(index)))
+                .orElse(null);
+    }
+
+    @Override
+    public void closeDirectory(long handleId) {
+        openDirectories.remove(handleId);
+    }
+
+    /** A deleted file may have had more bytes than the stream knows of, so its known length is no answer. */
+    private static long refreshLength(LeaseFsInputStream input) throws IOException {
+        return translateErrors(ErrnoException.ESTALE, input::refreshLength);
+    }
+
+    private static Attributes createAttributes(Node node, long length) {
+        FileStatus status = node.status;
+        Duration cacheTimeout = node.identity.isGrowing() ? Duration.ZERO : CACHE_TIMEOUT;
+        return new Attributes(
+                node.id, status.inodeId(), status.isDirectory(), length, status.modificationTimeMillis(), cacheTimeout);
+    }
+
+    /** @param absentErrno the errno for a path that no longer names, or never named, what the call expects */
+    private static <T> T translateErrors(int absentErrno, ClientCall<T> call) throws IOException {
+        try {
+            return call.callClient();
+        } catch (LeaseFsException error) {
+            int errno = switch (error.getCode()) {
+                // An invalid path cannot exist.
+                case NOT_FOUND, NOT_DIRECTORY, IS_DIRECTORY, INVALID_ARGUMENT -> absentErrno;
+                case PERMISSION_DENIED, UNAUTHENTICATED -> ErrnoException.EACCES;
+                default -> throw error;
+            };
+            throw new ErrnoException(errno, String.valueOf(error.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.leasefs.mount.fuse;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only file system as the kernel sees it: nodes that it looks up by name and then addresses by id. Many threads
+ * call at once, and every method may block. A method reports an errno with an {@link ErrnoException}.
+ */
+public interface FuseOperations {
+    long ROOT_NODE_ID = 1;
+
+    /**
+     * The state of a node.
+     *
+     * @param inodeNumber what {@code stat} shows, which need not be unique among nodes
+     * @param cacheTimeout how long the kernel may keep these values
+     */
+    record Attributes(
+            long nodeId,
+            long inodeNumber,
+            boolean isDirectory,
+            long length,
+            long modificationTimeMillis,
+            Duration cacheTimeout) {}
+
+    /** An open file. If it {@code isImmutable}, the kernel keeps its bytes in the page cache. */
+    record FileHandle(long handleId, boolean isImmutable) {}
+
+    record DirectoryEntry(String name, long inodeNumber, boolean isDirectory) {}
+
+    /** Returns the node of a name, and raises its lookup count. */
+    Attributes lookUpName(long parentNodeId, String name) throws IOException;
+
+    /** Lowers a node's lookup count. At zero the kernel no longer uses the node's id. */
+    void forgetNode(long nodeId, long lookupCount);
+
+    Attributes getAttributes(long nodeId) throws IOException;
+
+    FileHandle openFile(long nodeId) throws IOException;
+
+    /** Fills {@code target} from {@code offset} on. It has bytes remaining afterwards only if the file ended. */
+    void readFile(long handleId, long offset, ByteBuffer target) throws IOException;
+
+    void closeFile(long handleId);
+
+    /** Returns the id of the new handle. */
+    long openDirectory(long nodeId) throws IOException;
+
+    /** Returns the entry at {@code index}, or null after the last one. */
+    @Nullable
+    DirectoryEntry getDirectoryEntry(long handleId, long index) throws IOException;
+
+    void closeDirectory(long handleId);
+}

@@ -1,0 +1,102 @@
+package io.leasefs.mount.fuse;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** A read-only mount. It lasts until it is unmounted, or until the process ends in any way. */
+public final class FuseSession {
+    /** A request occupies a thread while it waits for a server, so this many may wait at once. */
+    private static final int MAX_THREAD_COUNT = 128;
+
+    private static final int FUSE_ARGS_BYTES = 24;
+    private static final int FUSE_BUF_BYTES = 64;
+    private static final int EINTR = 4;
+
+    private final LibFuse library;
+    private final long session;
+    private final CountDownLatch unmounted = new CountDownLatch(1);
+    private final AtomicInteger threadCount = new AtomicInteger();
+    private final AtomicInteger idleThreadCount = new AtomicInteger();
+
+    private FuseSession(LibFuse library, long session) {
+        this.library = library;
+        this.session = session;
+    }
+
+    /**
+     * Mounts {@code operations} on {@code directory}.
+     *
+     * @param allowsOtherUsers whether users other than this process's may read
+     * @param errorListener gets each failure that a program sees as EIO
+     */
+    public static FuseSession mountDirectory(
+            Path directory, FuseOperations operations, boolean allowsOtherUsers, Consumer<Throwable> errorListener)
+            throws IOException {
+        var library = new LibFuse();
+        MemorySegment table = new FuseCallbacks(library, operations, errorListener).createOperationTable();
+        String options = "ro,auto_unmount,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
+        MemorySegment arguments = createArguments(List.of("leasefs", "-o", options));
+        long session = library.createSession.callWith(arguments, table, table.byteSize(), 0L);
+        if (session == 0
+                || library.mountSession.callWith(session, Arena.global().allocateFrom(directory.toString())) != 0) {
+            throw new IOException("cannot mount on " + directory);
+        }
+        var mounted = new FuseSession(library, session);
+        mounted.startThread();
+        return mounted;
+    }
+
+    /** Returns once someone has unmounted the directory. */
+    public void waitUntilUnmounted() throws InterruptedException {
+        unmounted.await();
+    }
+
+    /** Detaches the mount, also while files are open. The process must exit afterwards. */
+    public void unmountDirectory() {
+        library.unmountSession.callWith(session);
+    }
+
+    /** Returns a {@code fuse_args}. */
+    private static MemorySegment createArguments(List<String> texts) {
+        Arena arena = Arena.global();
+        MemorySegment pointers = arena.allocate(ADDRESS, texts.size() + 1L);
+        for (int index = 0; index < texts.size(); index++) {
+            pointers.setAtIndex(ADDRESS, index, arena.allocateFrom(texts.get(index)));
+        }
+        MemorySegment arguments = arena.allocate(FUSE_ARGS_BYTES, Long.BYTES);
+        arguments.set(JAVA_INT, 0, texts.size());
+        arguments.set(ADDRESS, Long.BYTES, pointers);
+        return arguments;
+    }
+
+    private void startThread() {
+        if (threadCount.getAndUpdate(count -> Math.min(count + 1, MAX_THREAD_COUNT)) < MAX_THREAD_COUNT) {
+            idleThreadCount.incrementAndGet();
+            Thread.ofPlatform().name("fuse").daemon().start(this::serveRequests);
+        }
+    }
+
+    private void serveRequests() {
+        MemorySegment request = Arena.global().allocate(FUSE_BUF_BYTES, Long.BYTES);
+        long result;
+        while ((result = library.receiveRequest.callWith(session, request)) > 0 || result == -EINTR) {
+            if (result > 0) {
+                if (idleThreadCount.decrementAndGet() == 0) {
+                    startThread();
+                }
+                library.processRequest.callWith(session, request);
+                idleThreadCount.incrementAndGet();
+            }
+        }
+        unmounted.countDown();
+    }
+}
