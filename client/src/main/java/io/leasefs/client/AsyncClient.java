@@ -11,6 +11,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.client.write.SuspectServers;
 import io.leasefs.client.write.WriterGroup;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Addresses;
@@ -118,7 +119,7 @@ public final class AsyncClient {
         this.statusReader = new StatusReader(metadata, this::pickReaderGroup, config.operationTimeout());
         this.writeBudget = new MemoryBudget(config.clientBufferBytes());
         this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
-        var writeSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
+        var writeSuspects = new SuspectServers(eventLoops.get(0)::getNanoTime);
         var readBalancer = new ReadBalancer(loops);
         var readSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
         for (ClientLoop loop : loops) {

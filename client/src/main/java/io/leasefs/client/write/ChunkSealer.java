@@ -55,7 +55,7 @@ final class ChunkSealer {
                 .handleResult(
                         group.getMetadata().applyLeaseEdit(lease.session(), edit, false),
                         result -> {
-                            chunks.removeChunks(sealableChunks);
+                            chunks.getChunks().removeAll(sealableChunks);
                             backoff.reset();
                             becomeIdle();
                         },
@@ -71,9 +71,9 @@ final class ChunkSealer {
                 !isBusy && window.isEmpty(),
                 "file %s has unfinished work at its close",
                 lease.lease().getFileId());
-        chunks.retireAllChunks();
+        chunks.getChunks().forEach(WriterChunk::retire);
         List<WriterChunk> writtenChunks = chunks.findSealableChunks(window).stream()
-                .filter(WriterChunk::isWritten)
+                .filter(WriterChunk::hasExtent)
                 .toList();
         return group.getMetadata()
                 .applyLeaseEdit(lease.session(), EditRequest.newBuilder().setClose(createEdit(writtenChunks)), true);

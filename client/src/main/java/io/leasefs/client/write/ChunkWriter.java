@@ -4,7 +4,6 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.metadata.Session;
 import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.ClientLoop;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -12,28 +11,23 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseGrant;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves one stream's packets through its chunks. A pipeline is never repaired: when the active chunk is full, broken
- * or late, the writer resends from the first unacknowledged packet into a reserved chunk. Every event ends in {@link
- * #advanceStream}, which derives the next steps from the state. Confined to the group's loop.
+ * One stream, from its lease grant to its close. Every event ends in {@link #advanceStream}, which derives the next steps
+ * from the state: sending, creating chunks and sealing them. Confined to the group's loop.
  */
-final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, ClientLoop.Operation {
+final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
-    private static final long TICK_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long TICK_NANOS = Duration.ofMillis(25).toNanos();
 
     /** One full server does not make a full cluster, so other pipelines are tried for this long. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
-    /** Each new pipeline can avoid at least one member of the others. A small cluster may not allow even that. */
-    private static final int MAX_DIVERSIFYING_CHUNK_COUNT = Protocols.REPLICA_COUNT;
-
-    private static final long DOMAIN_CHECK_INTERVAL_NANOS =
-            Duration.ofSeconds(4).toNanos();
 
     private enum Phase {
         WRITING,
@@ -48,52 +42,41 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     private final String path;
     private final WriteBuffer buffer;
     private final SendWindow window;
-    private final OpenChunks chunks;
+    private final OpenChunks chunks = new OpenChunks();
+    private final PacketSender sender;
+    private final ReservePlanner planner;
     private final ChunkCreator creator;
     private final ChunkSealer sealer;
-    private final ReservePolicy reservePolicy;
-    private final SwitchPolicy switchPolicy;
-    private final PipelineMonitor monitor;
 
-    /** Since the active pipeline last acknowledged, or was last given packets while it had none. */
-    private final CappedStopwatch pipelineWait;
-
-    /** Since any pipeline last acknowledged, or the stream last began to wait. */
-    private final CappedStopwatch streamWait;
+    /** Measures every wait for a server. It is read once per tick while there is one. */
+    private final CappedStopwatch waitClock;
 
     private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> reserveResult;
     private @Nullable Failure lastProblem;
+    private EventLoop.@Nullable Timer timer;
+    private long timerNanos = NEVER;
 
-    /** Set while an idle writer has lost a chunk, and lets the writers with a waiting flush go first. */
-    private EventLoop.@Nullable Timer deferredReplacements;
+    /** When a packet was last committed, or the stream last began to wait. */
+    private long progressNanos = NEVER;
 
-    private WriteBuffer.State bufferState;
     private Phase phase = Phase.WRITING;
     private boolean isReserveRequested;
-    private int remainingDiversifyingChunkCount;
-    private boolean isDomainCheckScheduled;
-    private boolean isWaiting;
-    private boolean isTickScheduled;
 
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
         this.group = group;
         this.loop = group.getLoop().getEventLoop();
         this.lease = new WriterLease(session, grant.getLease());
         this.path = path;
+        this.waitClock = new CappedStopwatch(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
         this.buffer =
                 new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advanceStream, this::fail);
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
-        this.chunks = new OpenChunks(group.getSuspects());
-        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), this);
+        this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
+        this.sender = new PacketSender(group, chunks, window, () -> planner.recordLoss(loop.getNanoTime()));
+        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), waitClock::getElapsedNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, this::advanceStream, this::onAttemptFailed);
-        this.reservePolicy = new ReservePolicy(chunkSizeBytes);
-        this.switchPolicy = new SwitchPolicy(group.getAcknowledgementTimeout(), loop.getNanoTime());
-        this.monitor = new PipelineMonitor(group.getSuspects(), chunks, window, switchPolicy);
-        this.pipelineWait = new CappedStopwatch(loop, TICK_NANOS);
-        this.streamWait = new CappedStopwatch(loop, TICK_NANOS);
-        this.bufferState = new WriteBuffer.State(grant.getLength(), false, false);
     }
 
     long getFileId() {
@@ -161,42 +144,10 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     @Override
     public void onChunkLogged(WriterChunk chunk) {
-        chunk.setListener(this);
         chunks.addChunk(chunk);
-        if (chunk.isInOneDomain()) {
-            scheduleDomainCheck();
-        } else if (!chunk.isRetired()) {
-            chunks.getUsableChunks().stream().filter(WriterChunk::isInOneDomain).forEach(this::retireChunk);
-        }
-        remainingDiversifyingChunkCount = Math.max(0, remainingDiversifyingChunkCount - 1);
         if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
             lastProblem = null;
         }
-    }
-
-    private void retireChunk(WriterChunk chunk) {
-        if (chunk.equals(chunks.getActiveChunk())) {
-            leaveActiveChunk();
-        } else {
-            chunk.retire();
-        }
-    }
-
-    /** While a chunk is in one failure domain, asks the leader periodically for a pipeline that spans two. */
-    private void scheduleDomainCheck() {
-        if (isDomainCheckScheduled) {
-            return;
-        }
-        isDomainCheckScheduled = true;
-        loop.schedule(loop.getRandom().nextLong(DOMAIN_CHECK_INTERVAL_NANOS / 2, DOMAIN_CHECK_INTERVAL_NANOS), () -> {
-            isDomainCheckScheduled = false;
-            if (phase == Phase.WRITING && chunks.getUsableChunks().stream().anyMatch(WriterChunk::isInOneDomain)) {
-                if (!creator.isBusy()) {
-                    creator.createChunk(chunks.getUsableChunks(), true);
-                }
-                scheduleDomainCheck();
-            }
-        });
     }
 
     @Override
@@ -208,258 +159,130 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
     }
 
     @Override
-    public void onCreatorIdle() {
-        switchIfLate();
-        advanceStream();
-    }
-
-    @Override
-    public void onCreated(WriterChunk chunk) {
-        // The creator has already handled this event for a logged chunk.
-    }
-
-    @Override
-    public void onAcknowledged(WriterChunk chunk) {
-        if (chunk.equals(chunks.getActiveChunk()) && applyAcknowledgement(chunk)) {
-            switchPolicy.recordAcknowledgement(pipelineWait.getElapsedNanos());
-            restartPipelineWait();
-            advanceStream();
-        }
-    }
-
-    /** Applies the active chunk's latest acknowledgement, and returns whether it covers any packet in flight. */
-    private boolean applyAcknowledgement(WriterChunk chunk) {
-        if (!window.acknowledgePackets(chunk.getLastAcknowledgement())) {
-            return false;
-        }
-        chunk.recordAcknowledgement(window.getAcknowledgedOffset());
-        reservePolicy.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
-        group.getSuspects().recordResponse(chunk.getMembers());
-        creator.resetBackoff();
-        streamWait.restart();
-        monitor.clearLateness();
-        return true;
-    }
-
-    @Override
-    public void onMemberStatus(WriterChunk chunk) {
-        chunk.getProbe().clearAnsweredSuspect(group.getSuspects());
-        switchIfLate();
-        advanceStream();
-    }
-
-    @Override
     public void onBroken(WriterChunk chunk, Failure failure) {
         if (failure.getCode() == ErrorCode.LEASE_LOST) {
             abort(LeaseFsException.fromFailure(failure));
             return;
         }
-        // A failed server breaks thousands of chunks in one task, so this formats no text and creates no exception.
         if (LOG.isDebugEnabled()) {
             LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
         }
-        group.recordFailure(failure);
         lastProblem = failure;
-        if (chunk.equals(chunks.getActiveChunk())) {
-            leaveActiveChunk();
-        }
-        if (isWaiting) {
-            startReplacements();
-            advanceStream();
-        } else if (deferredReplacements == null) {
-            deferredReplacements = loop.schedule(group.drawDeferralNanos(), this::advanceStream);
-        }
+        creator.getQueue().recordFailure(loop.getNanoTime(), false);
+        planner.recordLoss(loop.getNanoTime());
+        advanceStream();
     }
 
-    private void startReplacements() {
-        // A fault that breaks every new pipeline must not consume chunks at full speed.
-        creator.delayNextAttempt();
-        creator.postponeReplacements();
-        remainingDiversifyingChunkCount = MAX_DIVERSIFYING_CHUNK_COUNT;
-    }
-
-    private void advanceStream() {
+    @Override
+    public void advanceStream() {
         if (phase != Phase.WRITING) {
             return;
         }
-        if (deferredReplacements != null) {
-            deferredReplacements.cancel();
-            deferredReplacements = null;
-            startReplacements();
+        long nowNanos = waitClock.getElapsedNanos();
+        if (sender.applyAcknowledgements(nowNanos)) {
+            planner.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
+            creator.getQueue().recordCommit();
+            progressNanos = NEVER;
         }
-        bufferState = buffer.drainBatches(window);
-        sendPackets();
+        WriteBuffer.State state = buffer.drainBatches(window);
+        long hedgeDelayNanos = sender.sendPackets(state, creator.isLeaderAbsent(), nowNanos) - nowNanos;
         buffer.completeFlushes(window.getFlushedLength());
-        if (bufferState.isFinished() && window.isEmpty()) {
-            if (!sealer.isBusy()) {
-                closeFile();
-                return;
-            }
-        } else {
+        long wakeUpNanos = NEVER;
+        if (!state.isFinished() || !window.isEmpty()) {
             sealer.sealChunks();
-            replenishChunks();
+            creator.advanceAttempts(sender.needsChunk(nowNanos) || reserveResult != null);
+            wakeUpNanos = replenishChunks(state, nowNanos);
+        } else if (!sealer.isBusy()) {
+            closeFile();
+            return;
         }
-        updateWaitState();
-    }
-
-    private void sendPackets() {
-        while (!window.isEmpty()) {
-            WriterChunk chunk = chunks.getActiveChunk();
-            if (chunk == null) {
-                chunk = chunks.findBestReserve();
-                if (chunk == null) {
-                    return;
-                }
-                chunks.activateChunk(chunk, window.getAcknowledgedOffset());
-            }
-            if (!window.hasPacketsInFlight()) {
-                restartPipelineWait();
-            }
-            window.sendPackets(chunk);
-            if (window.hasPacketsInFlight()) {
-                sendToSuccessor(chunk);
-                return;
-            }
-            // All of the chunk's packets are acknowledged, and the next one does not fit.
-            WriterChunk successor = chunks.getSuccessor();
-            if (successor == null || successor.isRetired()) {
-                leaveActiveChunk();
-            } else {
-                chunks.activateChunk(successor, window.getAcknowledgedOffset());
-                window.promoteSuccessor();
-                applyAcknowledgement(successor);
-                restartPipelineWait();
-            }
+        boolean isWaiting = !window.isEmpty() || state.isFinished() || reserveResult != null;
+        progressNanos = isWaiting ? Math.min(progressNanos, nowNanos) : NEVER;
+        if (isWaiting || creator.awaitsReplicas()) {
+            wakeUpNanos = Math.min(wakeUpNanos, loop.getNanoTime() + Math.min(TICK_NANOS, hedgeDelayNanos));
         }
+        scheduleWakeUp(wakeUpNanos);
+        failIfStalled(isWaiting ? nowNanos - progressNanos : 0);
     }
 
-    /**
-     * Keeps a bulk stream's pipelines busy while its full chunk drains. A failure of that chunk then costs the successor
-     * too, so a stream that flushes, and needs its reserves for failures, does not do this.
-     */
-    private void sendToSuccessor(WriterChunk activeChunk) {
-        if (chunks.getSuccessor() == null && !bufferState.hasFlushed() && window.canStartSuccessor(activeChunk)) {
-            chunks.startSuccessor(activeChunk.getSentOffset());
-        }
-        WriterChunk successor = chunks.getSuccessor();
-        if (successor != null && !successor.isRetired()) {
-            window.sendToSuccessor(successor);
-        }
-    }
-
-    private void restartPipelineWait() {
-        pipelineWait.restart();
-        chunks.resetProbes();
-    }
-
-    private void leaveActiveChunk() {
-        chunks.retireActiveChunk();
-        window.rewind();
-        monitor.clearLateness();
-    }
-
-    private void replenishChunks() {
-        int reserveCount = chunks.countReserves();
-        int activeCount = chunks.getActiveChunk() == null ? 0 : 1;
-        if (reserveResult != null && activeCount + reserveCount > ReservePolicy.MIN_RESERVE_COUNT) {
+    /** Starts the creation that the planner asks for, and returns when to ask it again. */
+    private long replenishChunks(WriteBuffer.State state, long nowNanos) {
+        if (reserveResult != null && chunks.listUsableChunks().size() > ReservePlanner.MIN_RESERVE_COUNT) {
             CompletableFuture<Void> result = reserveResult;
             reserveResult = null;
             result.complete(null);
         }
-        if (remainingDiversifyingChunkCount > 0 && !chunks.hasServerInAllUsableChunks()) {
-            remainingDiversifyingChunkCount = 0;
+        if (!creator.canAllocate()) {
+            long retryNanos = creator.getQueue().getRetryNanos();
+            return retryNanos > loop.getNanoTime() ? retryNanos : NEVER;
         }
-        int attemptCount = creator.getAttemptCount();
-        boolean needsChunk = !creator.isBusy()
-                && chunks.getChunkCount() + attemptCount < Protocols.MAX_OPEN_CHUNKS
-                && reserveCount + attemptCount < computeRequiredReserveCount();
-        group.getCreationLimiter().setBlocked(this, !window.isEmpty() && activeCount == 0);
-        boolean isUrgent = monitor.isActiveChunkLate() || (!window.isEmpty() && activeCount + attemptCount == 0);
-        if (needsChunk && (isUrgent || group.getCreationLimiter().tryAdmit(this))) {
-            creator.createChunk(chunks.getUsableChunks(), false);
-        } else if (!needsChunk && !creator.hasWorkInFlight()) {
-            group.getCreationLimiter().release(this);
+        ReservePlanner.State plannerState = describeState(state, nowNanos);
+        ReservePlanner.Decision decision = planner.decideCreation(plannerState, loop.getNanoTime());
+        if (decision.action() != ReservePlanner.Action.NONE) {
+            creator.createChunk(
+                    plannerState,
+                    candidate -> decision.action() == ReservePlanner.Action.CREATE
+                            || planner.isImprovement(plannerState, candidate, loop.getNanoTime()));
         }
+        return decision.recheckNanos();
     }
 
-    /** A stream that has never flushed creates only the chunks that its buffered bytes will fill. */
-    private int computeRequiredReserveCount() {
-        WriterChunk activeChunk = chunks.getActiveChunk();
-        WriterChunk successor = chunks.getSuccessor();
-        WriterChunk lastChunk = successor == null || successor.isRetired() ? activeChunk : successor;
-        long coveredOffset = lastChunk == null ? window.getAcknowledgedOffset() : lastChunk.getLimitOffset();
-        int requiredCount = reservePolicy.countChunks(bufferState.writtenOffset() - coveredOffset);
-        if (activeChunk == null && !window.isEmpty()) {
-            requiredCount = Math.max(requiredCount, 1);
-        }
-        if ((bufferState.hasFlushed() || isReserveRequested) && !bufferState.isFinished()) {
-            int reserveCount = reservePolicy.getReserveCount()
-                    / (creator.areReplacementsPostponed() && reserveResult == null ? 2 : 1);
-            requiredCount = Math.max(requiredCount, reserveCount + (activeChunk == null ? 1 : 0));
-            if (remainingDiversifyingChunkCount > 0 && window.isEmpty()) {
-                // The chunks that survived one server's failure would all be lost with that of another.
-                requiredCount = Math.max(requiredCount, chunks.countReserves() + 1);
+    private ReservePlanner.State describeState(WriteBuffer.State state, long nowNanos) {
+        var allChunks = new ArrayList<>(chunks.getChunks());
+        allChunks.addAll(creator.listChunks());
+        var usableChunks = new ArrayList<ReservePlanner.Chunk>();
+        for (WriterChunk chunk : allChunks) {
+            if (!chunk.isRetired()) {
+                usableChunks.add(
+                        new ReservePlanner.Chunk(chunk.getMemberIds(), chunk.isInOneDomain(), chunk.isReserved()));
             }
         }
-        return activeChunk == null ? requiredCount : monitor.adjustReserveCount(activeChunk, requiredCount);
+        return new ReservePlanner.State(
+                usableChunks,
+                allChunks.size(),
+                sender.getSuspectIds(nowNanos),
+                state.writtenOffset() - sender.getLimitOffset(),
+                (state.hasFlushed() || isReserveRequested) && !state.isFinished(),
+                reserveResult != null,
+                sender.needsChunk(nowNanos));
     }
 
-    private void updateWaitState() {
-        boolean wasWaiting = isWaiting;
-        isWaiting = !window.isEmpty() || bufferState.isFinished() || reserveResult != null;
-        if (isWaiting && !wasWaiting) {
-            streamWait.restart();
-        }
-        if (isWaiting && !isTickScheduled) {
-            isTickScheduled = true;
-            loop.schedule(TICK_NANOS, this::handleTick);
+    private void scheduleWakeUp(long wakeUpNanos) {
+        if (wakeUpNanos < timerNanos && phase == Phase.WRITING) {
+            cancelTimer();
+            timerNanos = wakeUpNanos;
+            timer = loop.schedule(Math.max(0, wakeUpNanos - loop.getNanoTime()), () -> {
+                timerNanos = NEVER;
+                timer = null;
+                advanceStream();
+            });
         }
     }
 
-    private void handleTick() {
-        isTickScheduled = false;
-        if (phase != Phase.WRITING || !isWaiting) {
-            return;
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
         }
-        long waitNanos = streamWait.getElapsedNanos();
-        WriterChunk activeChunk = chunks.getActiveChunk();
+    }
+
+    private void failIfStalled(long waitNanos) {
+        WriterChunk activeChunk = sender.getActiveChunk();
         if (waitNanos >= group.getFlushTimeout().toNanos()) {
-            fail(createTimeout(activeChunk));
+            abort(createTimeout(activeChunk));
         } else if (lastProblem != null
                 && lastProblem.getCode() == ErrorCode.NO_SPACE
                 && activeChunk == null
                 // Only the leader, whose refusal names no server, knows whether the trash can give up space.
                 && lastProblem.getSuspectStorageId() == 0
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
-            fail(LeaseFsException.fromFailure(lastProblem));
-        } else {
-            switchIfLate();
-            creator.abandonLateAttempt(
-                    monitor.isActiveChunkLate() || (activeChunk == null && !window.isEmpty()),
-                    switchPolicy.getSilenceTimeoutNanos());
-            advanceStream();
-        }
-    }
-
-    private void switchIfLate() {
-        WriterChunk activeChunk = chunks.getActiveChunk();
-        long waitNanos = pipelineWait.getElapsedNanos();
-        if (activeChunk == null) {
-            return;
-        }
-        WriterChunk target = monitor.checkPipeline(activeChunk, waitNanos);
-        if (target != null && switchPolicy.tryStartSwitch(loop.getNanoTime())) {
-            LOG.debug("Stream of {} leaves {} after {} ms", path, activeChunk.describeChunk(), waitNanos / 1_000_000);
-            leaveActiveChunk();
-            creator.postponeReplacements();
-            chunks.activateChunk(target, window.getAcknowledgedOffset());
+            abort(LeaseFsException.fromFailure(lastProblem));
         }
     }
 
     private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {
         ErrorCode code = ErrorCode.TIMEOUT;
         String cause = "no metadata leader responded";
-        if (activeChunk != null && window.hasPacketsInFlight()) {
+        if (activeChunk != null && !window.isEmpty()) {
             cause = activeChunk.describeChunk() + " did not acknowledge";
         } else if (lastProblem != null) {
             code = lastProblem.getCode();
@@ -475,7 +298,7 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
 
     private void closeFile() {
         phase = Phase.CLOSING;
-        stopCreating();
+        creator.stop();
         if (reserveResult != null) {
             reserveResult.complete(null);
         }
@@ -497,16 +320,11 @@ final class ChunkWriter implements WriterChunk.Listener, ChunkCreator.Listener, 
                         });
     }
 
-    private void stopCreating() {
-        creator.stop();
-        group.getCreationLimiter().setBlocked(this, false);
-        group.getCreationLimiter().release(this);
-    }
-
     private void endStream() {
         phase = Phase.ENDED;
-        stopCreating();
-        chunks.retireAllChunks();
+        cancelTimer();
+        creator.stop();
+        chunks.getChunks().forEach(WriterChunk::retire);
         group.removeWriter(this);
     }
 }

@@ -4,29 +4,19 @@ import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * The unacknowledged packets of one stream. A batch's reader index is its first unacknowledged packet. Confined to
- * the writer's loop.
+ * The unacknowledged packets of one stream. A <i>position</i> counts the stream's packet bytes, headers included, so
+ * unlike a file offset it also orders an empty flush packet. Confined to the writer's loop.
  */
 final class SendWindow {
-    /** Batches that were sent completely. */
-    private final Deque<ByteBuf> sentBatches = new ArrayDeque<>(2);
-
-    private final Deque<ByteBuf> unsentBatches = new ArrayDeque<>(2);
+    private final TreeMap<Long, ByteBuf> batchesByPosition = new TreeMap<>();
     private final Consumer<ByteBuf> batchReleaser;
-
-    /** Where the first unsent batch continues, if that is after its reader index. */
-    private int sendIndex;
-
-    private int bytesInFlight;
-
-    /** The bytes that were sent to the active chunk's successor. They follow the {@code bytesInFlight}. */
-    private int successorBytes;
-
+    private long acknowledgedPosition;
+    private long endPosition;
     private long acknowledgedOffset;
     private volatile long flushedLength;
 
@@ -36,16 +26,22 @@ final class SendWindow {
         this.batchReleaser = batchReleaser;
     }
 
+    /** Adds a batch whose reader index is 0. */
     void addBatch(ByteBuf batch) {
-        unsentBatches.add(batch);
+        batchesByPosition.put(endPosition, batch);
+        endPosition += batch.writerIndex();
     }
 
     boolean isEmpty() {
-        return sentBatches.isEmpty() && unsentBatches.isEmpty();
+        return batchesByPosition.isEmpty();
     }
 
-    boolean hasPacketsInFlight() {
-        return bytesInFlight > 0;
+    long getAcknowledgedPosition() {
+        return acknowledgedPosition;
+    }
+
+    long getEndPosition() {
+        return endPosition;
     }
 
     long getAcknowledgedOffset() {
@@ -57,105 +53,73 @@ final class SendWindow {
         return flushedLength;
     }
 
-    /** Sends the packets that fit into {@code chunk} and into the protocol's window, one message per batch. */
-    void sendPackets(WriterChunk chunk) {
-        bytesInFlight += sendBytes(chunk, Protocols.STREAM_WINDOW_BYTES - bytesInFlight, true);
+    /** Returns the file offset of the packet at {@code position}. */
+    long getStartOffset(long position) {
+        Map.Entry<Long, ByteBuf> entry = batchesByPosition.floorEntry(position);
+        return Packets.getStartOffset(entry.getValue(), (int) (position - entry.getKey()));
     }
 
-    /** Returns whether the next packet does not fit into {@code activeChunk}, and may be sent to a successor. */
-    boolean canStartSuccessor(WriterChunk activeChunk) {
-        ByteBuf batch = unsentBatches.peek();
-        if (batch == null) {
+    /** Returns whether there is a next packet for {@code chunk}, and it does not fit. */
+    boolean isChunkFull(WriterChunk chunk) {
+        long position = chunk.getSentPosition();
+        if (position == endPosition) {
             return false;
         }
-        int index = Math.max(sendIndex, batch.readerIndex());
-        return Packets.getEndOffset(batch, index) > activeChunk.getLimitOffset() && !Packets.isFlushPoint(batch, index);
+        Map.Entry<Long, ByteBuf> entry = batchesByPosition.floorEntry(position);
+        return Packets.getEndOffset(entry.getValue(), (int) (position - entry.getKey())) > chunk.getLimitOffset();
     }
 
-    /**
-     * Sends packets up to the next flush point. Readers and recovery take a stored flush point as proof that all earlier
-     * chunks are complete, so that packet waits until {@code successor} is active.
-     */
-    void sendToSuccessor(WriterChunk successor) {
-        successorBytes += sendBytes(successor, Protocols.STREAM_WINDOW_BYTES - successorBytes, false);
-    }
-
-    /** Makes the successor's packets the ones in flight. All earlier packets must be acknowledged. */
-    void promoteSuccessor() {
-        bytesInFlight = successorBytes;
-        successorBytes = 0;
-    }
-
-    private int sendBytes(WriterChunk chunk, int limitBytes, boolean allowsFlushPoints) {
-        int sentBytes = 0;
-        while (!unsentBatches.isEmpty()) {
-            ByteBuf batch = unsentBatches.element();
-            int startIndex = Math.max(sendIndex, batch.readerIndex());
-            int maxBytes = Math.min(limitBytes - sentBytes, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+    /** Sends the next packets that fit into {@code chunk} and end by {@code limitPosition}, one message per batch. */
+    void sendPackets(WriterChunk chunk, long limitPosition, boolean allowsFlushPoints, boolean mayDefer) {
+        while (chunk.getSentPosition() < endPosition) {
+            Map.Entry<Long, ByteBuf> entry = batchesByPosition.floorEntry(chunk.getSentPosition());
+            ByteBuf batch = entry.getValue();
+            int startIndex = (int) (chunk.getSentPosition() - entry.getKey());
+            long maxBytes = Math.min(limitPosition - chunk.getSentPosition(), Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
             int index = startIndex;
-            long endOffset = 0;
-            long flushPoint = 0;
             while (index < batch.writerIndex()
                     && (allowsFlushPoints || !Packets.isFlushPoint(batch, index))
                     && Packets.getEndOffset(batch, index) <= chunk.getLimitOffset()
                     && index + Packets.getPacketLength(batch, index) - startIndex <= maxBytes) {
-                endOffset = Packets.getEndOffset(batch, index);
-                flushPoint = Packets.isFlushPoint(batch, index) ? endOffset : flushPoint;
                 index += Packets.getPacketLength(batch, index);
             }
             if (index == startIndex) {
-                break;
+                return;
             }
-            sentBytes += index - startIndex;
-            chunk.sendPackets(batch.retainedSlice(startIndex, index - startIndex), endOffset, flushPoint);
-            sendIndex = index;
-            if (index == batch.writerIndex()) {
-                sentBatches.add(unsentBatches.remove());
-                sendIndex = 0;
-            }
+            chunk.sendPackets(batch.retainedSlice(startIndex, index - startIndex), mayDefer);
         }
-        return sentBytes;
     }
 
-    /** Drops the packets in flight that {@code progress} covers, and returns whether there were any. */
-    boolean acknowledgePackets(Progress progress) {
-        int previousBytesInFlight = bytesInFlight;
-        while (bytesInFlight > 0) {
-            ByteBuf batch = sentBatches.isEmpty() ? unsentBatches.element() : sentBatches.element();
-            int index = batch.readerIndex();
+    /**
+     * Drops the packets that {@code chunk} has acknowledged, adds them to its extent, and returns whether there were any.
+     * The chunk's first packet must be at or before the first unacknowledged one.
+     */
+    boolean acknowledgePackets(WriterChunk chunk) {
+        Progress progress = chunk.getLastAcknowledgement();
+        long previousPosition = acknowledgedPosition;
+        while (acknowledgedPosition < chunk.getSentPosition()) {
+            long batchPosition = batchesByPosition.firstKey();
+            ByteBuf batch = batchesByPosition.firstEntry().getValue();
+            int index = (int) (acknowledgedPosition - batchPosition);
             long endOffset = Packets.getEndOffset(batch, index);
             boolean isFlushPoint = Packets.isFlushPoint(batch, index);
             // An empty flush packet ends where its predecessor ends, so only the flush point acknowledges it.
             if (endOffset > (isFlushPoint ? progress.getFlushPoint() : progress.getEndOffset())) {
                 break;
             }
+            chunk.extendExtent(acknowledgedOffset, endOffset);
             acknowledgedOffset = endOffset;
-            if (isFlushPoint) {
-                flushedLength = endOffset;
-            }
-            int packetLength = Packets.getPacketLength(batch, index);
-            bytesInFlight -= packetLength;
-            if (!batch.skipBytes(packetLength).isReadable()) {
-                batchReleaser.accept(sentBatches.remove());
+            flushedLength = isFlushPoint ? endOffset : flushedLength;
+            acknowledgedPosition += Packets.getPacketLength(batch, index);
+            if (acknowledgedPosition == batchPosition + batch.writerIndex()) {
+                batchReleaser.accept(batchesByPosition.pollFirstEntry().getValue());
             }
         }
-        return bytesInFlight < previousBytesInFlight;
-    }
-
-    /** Makes every unacknowledged packet unsent again. */
-    void rewind() {
-        while (!sentBatches.isEmpty()) {
-            unsentBatches.addFirst(sentBatches.removeLast());
-        }
-        sendIndex = 0;
-        bytesInFlight = 0;
-        successorBytes = 0;
+        return acknowledgedPosition > previousPosition;
     }
 
     void releaseBatches() {
-        rewind();
-        while (!unsentBatches.isEmpty()) {
-            batchReleaser.accept(unsentBatches.remove());
-        }
+        batchesByPosition.values().forEach(batchReleaser);
+        batchesByPosition.clear();
     }
 }

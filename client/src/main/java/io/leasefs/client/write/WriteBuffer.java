@@ -28,9 +28,10 @@ final class WriteBuffer {
      * What the writer's loop learns from {@link #drainBatches}.
      *
      * @param writtenOffset the end of all copied bytes, including those in the unfinished batch
+     * @param isBlocked a write of this stream, or of any other, waits for memory
      * @param isFinished the stream was closed, and its last batch has been drained
      */
-    record State(long writtenOffset, boolean hasFlushed, boolean isFinished) {}
+    record State(long writtenOffset, long lastFlushPoint, boolean hasFlushed, boolean isBlocked, boolean isFinished) {}
 
     private record PendingFlush(long flushPoint, CompletableFuture<Long> result) {}
 
@@ -104,6 +105,7 @@ final class WriteBuffer {
         }
         var write = new BlockedWrite(source);
         blockedCalls.add(write);
+        scheduleDrain();
         return write;
     }
 
@@ -159,7 +161,8 @@ final class WriteBuffer {
                 window.addBatch(finishedBatches.remove());
             }
             isDrainScheduled = false;
-            state = new State(writtenOffset, hasFlushed, isFinished);
+            boolean isBlocked = !blockedCalls.isEmpty() || group.getBudget().hasWaiters();
+            state = new State(writtenOffset, lastFlushPoint, hasFlushed, isBlocked, isFinished);
         }
         completedWrites.forEach(write -> write.complete(null));
         return state;

@@ -1,51 +1,58 @@
 package io.leasefs.client.write;
 
-import io.leasefs.protocol.pipeline.PipelinePool;
+import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One attempt to create a chunk and, once that is logged, the open chunk. Confined to the writer's loop. */
+/**
+ * One attempt to create a chunk and, once that is logged, the open chunk. It records its pipeline's responses, and the
+ * suspects that they show. Positions are those of {@link SendWindow}. Confined to the writer's loop.
+ */
 final class WriterChunk implements WriteStream.Listener {
     interface Listener {
-        void onCreated(WriterChunk chunk);
-
-        void onAcknowledged(WriterChunk chunk);
-
-        void onMemberStatus(WriterChunk chunk);
+        /** Follows every response. */
+        void advanceStream();
 
         void onBroken(WriterChunk chunk, Failure failure);
     }
 
     private final CreateReplica replica;
-    private final WriteStream stream;
-    private final PipelineProbe probe;
+    private final List<Long> memberIds;
     private final boolean isInOneDomain;
-    private Listener listener;
+    private final SuspectServers suspects;
+    private final Listener listener;
+    private final WriteStream stream;
+    private final ChunkSeal.Builder seal = ChunkSeal.newBuilder();
+    private @Nullable PipelineProbe probe;
     private Progress lastAcknowledgement = Progress.getDefaultInstance();
+    private boolean isCreated;
     private boolean isRetired;
-    private boolean isWritten;
-    private long startOffset;
-    private long acknowledgedOffset;
-    private long sentOffset;
-    private long sentFlushPoint;
+    private boolean hasDeferredPackets;
+    private long limitOffset;
+    private long sentPosition;
 
-    WriterChunk(PipelinePool pool, CreateReplica replica, boolean isInOneDomain, Listener listener) {
-        this.isInOneDomain = isInOneDomain;
+    WriterChunk(WriterGroup group, CreateReplica replica, boolean isInOneDomain, Listener listener) {
         this.replica = replica;
+        this.memberIds = listStorageIds(replica.getMembersList());
+        this.isInOneDomain = isInOneDomain;
+        this.suspects = group.getSuspects();
         this.listener = listener;
-        this.stream = pool.openWriteStream(replica, this);
-        this.probe = new PipelineProbe(stream, replica.getMembersList());
+        this.stream = group.getLoop().getPipelinePool().openWriteStream(replica, this);
     }
 
-    void setListener(Listener listener) {
-        this.listener = listener;
+    static List<Long> listStorageIds(List<ServerEndpoint> members) {
+        return members.stream().map(ServerEndpoint::getStorageId).toList();
     }
 
     int getIndex() {
@@ -56,60 +63,72 @@ final class WriterChunk implements WriteStream.Listener {
         return replica.getPipelineId();
     }
 
-    List<ServerEndpoint> getMembers() {
-        return replica.getMembersList();
+    List<Long> getMemberIds() {
+        return memberIds;
+    }
+
+    boolean hasAnyMember(Collection<Long> storageIds) {
+        return !storageIds.isEmpty() && !Collections.disjoint(storageIds, memberIds);
     }
 
     boolean isInOneDomain() {
         return isInOneDomain;
     }
 
-    boolean hasMember(long storageId) {
-        for (int index = 0; index < replica.getMembersCount(); index++) {
-            if (replica.getMembers(index).getStorageId() == storageId) {
-                return true;
-            }
-        }
-        return false;
+    boolean isCreated() {
+        return isCreated;
     }
 
     String describeChunk() {
         return "chunk %d on %s"
                 .formatted(
                         getIndex(),
-                        getMembers().stream().map(ServerEndpoint::getAddress).toList());
+                        replica.getMembersList().stream()
+                                .map(ServerEndpoint::getAddress)
+                                .toList());
     }
 
-    /** Starts the extent at the stream's first unacknowledged packet. */
-    void activate(long offset) {
-        isWritten = true;
-        startExtent(offset);
+    /** Ends the reserved state. The first packet will be the one at {@code position}, which has file offset {@code offset}. */
+    void startReceiving(long position, long offset) {
+        sentPosition = position;
+        limitOffset = offset + replica.getCapacityBytes();
     }
 
-    /** Until the chunk is also activated, its extent stays empty whatever is sent to it. */
-    void startExtent(long offset) {
-        startOffset = offset;
-        acknowledgedOffset = offset;
-        sentOffset = Math.max(sentOffset, offset);
+    boolean isReserved() {
+        return !isRetired && limitOffset == 0;
     }
 
-    long getSentOffset() {
-        return sentOffset;
+    /** Returns the highest file offset that fits. */
+    long getLimitOffset() {
+        return limitOffset;
+    }
+
+    long getSentPosition() {
+        return sentPosition;
+    }
+
+    void sendPackets(ByteBuf packets, boolean mayDefer) {
+        sentPosition += packets.readableBytes();
+        hasDeferredPackets = mayDefer;
+        stream.appendPackets(packets, mayDefer);
+    }
+
+    /** Makes the members store the packets that they were allowed to defer. */
+    void releaseDeferredPackets() {
+        hasDeferredPackets = hasDeferredPackets && !stream.sendProbe();
     }
 
     Progress getLastAcknowledgement() {
         return lastAcknowledgement;
     }
 
-    /** Returns the highest file offset that fits. */
-    long getLimitOffset() {
-        return startOffset + replica.getCapacityBytes();
+    /** Adds the bytes that this chunk was the first to commit to its extent. They follow any earlier ones. */
+    void extendExtent(long startOffset, long endOffset) {
+        seal.setStartOffset(hasExtent() ? seal.getStartOffset() : startOffset).setEndOffset(endOffset);
     }
 
-    void sendPackets(ByteBuf packets, long endOffset, long flushPoint) {
-        sentOffset = endOffset;
-        sentFlushPoint = Math.max(sentFlushPoint, flushPoint);
-        stream.appendPackets(packets);
+    boolean hasExtent() {
+        return seal.getStartOffset() < seal.getEndOffset();
     }
 
     /** Ends the stream. Later acknowledgements are ignored, so the extent is final. */
@@ -118,58 +137,90 @@ final class WriterChunk implements WriteStream.Listener {
         stream.close();
     }
 
-    PipelineProbe getProbe() {
-        return probe;
-    }
-
     boolean isRetired() {
         return isRetired;
     }
 
-    boolean isWritten() {
-        return isWritten;
-    }
-
     /**
-     * Returns whether everything ever sent to this chunk is acknowledged, here or in a later chunk. An earlier seal
-     * could cut off a flush point that was committed here, and seen by a reader, although its acknowledgement was lost.
+     * Returns whether everything ever sent to this chunk is acknowledged, here or in another chunk. An earlier seal
+     * could cut off a flush point that was committed here, and seen by a reader, without the writer's knowledge.
      */
     boolean isSealable(SendWindow window) {
-        return isRetired && window.getAcknowledgedOffset() >= sentOffset && window.getFlushedLength() >= sentFlushPoint;
-    }
-
-    void recordAcknowledgement(long offset) {
-        acknowledgedOffset = offset;
+        return isRetired && window.getAcknowledgedPosition() >= sentPosition;
     }
 
     ChunkSeal createSeal() {
-        ChunkSeal.Builder seal = ChunkSeal.newBuilder().setChunkIndex(getIndex());
-        if (isWritten) {
-            seal.setStartOffset(startOffset).setEndOffset(acknowledgedOffset);
+        return seal.setChunkIndex(getIndex()).build();
+    }
+
+    /** Sends a probe, unless one was sent at {@code minSendNanos} or later, and returns the latest. */
+    PipelineProbe probePipeline(long minSendNanos, long nowNanos) {
+        if (probe == null || probe.getSendNanos() < minSendNanos) {
+            probe = new PipelineProbe(memberIds.size(), nowNanos);
+            stream.sendProbe();
         }
-        return seal.build();
+        return probe;
+    }
+
+    /** Suspects the member that has not answered a probe which was sent from {@code minSendNanos} to {@code maxSendNanos}. */
+    void suspectSilentMember(long minSendNanos, long maxSendNanos) {
+        if (probe != null
+                && !probe.isAnswered()
+                && probe.getSendNanos() >= minSendNanos
+                && probe.getSendNanos() <= maxSendNanos) {
+            suspects.addSuspect(memberIds.get(probe.getSilentMemberIndex()), Cause.CONNECTION);
+        }
+    }
+
+    void clearSuspects(Cause refutedCause) {
+        memberIds.forEach(storageId -> suspects.clearSuspect(storageId, refutedCause));
     }
 
     @Override
     public void onCreated() {
-        listener.onCreated(this);
+        isCreated = true;
+        clearSuspects(Cause.CONNECTION);
+        listener.advanceStream();
     }
 
     @Override
     public void onAcknowledged(Progress progress) {
         lastAcknowledgement = progress;
-        listener.onAcknowledged(this);
+        listener.advanceStream();
     }
 
     @Override
     public void onMemberStatus(MemberStatus status) {
-        probe.recordStatus(status);
-        listener.onMemberStatus(this);
+        if (probe != null && isMember(status)) {
+            probe.recordStatus(status);
+            suspects.clearSuspect(memberIds.get(status.getMemberIndex()), Cause.CONNECTION);
+            listener.advanceStream();
+        }
+    }
+
+    @Override
+    public void onMemberDelay(MemberStatus status) {
+        if (isMember(status)) {
+            long storageId = memberIds.get(status.getMemberIndex());
+            if (status.getDelayNanos() == 0) {
+                suspects.clearSuspect(storageId, Cause.DISK);
+            } else {
+                suspects.addSuspect(storageId, Cause.DISK);
+            }
+            listener.advanceStream();
+        }
     }
 
     @Override
     public void onFailure(Failure failure) {
         retire();
+        if (failure.getCode() != ErrorCode.LEASE_LOST && failure.getSuspectStorageId() != 0) {
+            suspects.addSuspect(failure.getSuspectStorageId(), Cause.CONNECTION);
+        }
         listener.onBroken(this, failure);
+    }
+
+    private boolean isMember(MemberStatus status) {
+        return Integer.compareUnsigned(status.getMemberIndex(), memberIds.size()) < 0;
     }
 }

@@ -6,11 +6,8 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
-import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,21 +18,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The writers of one loop, and what they share. The budget and the suspects are shared with the other loops too. */
 public final class WriterGroup {
     private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
-    private static final long DEFERRAL_NANOS_PER_WRITER = 500_000;
-    private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(400).toNanos();
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClientLoop loop;
     private final MetadataClient metadata;
     private final MemoryBudget budget;
-    private final SuspectList suspects;
+    private final SuspectServers suspects;
     private final long streamBufferBytes;
     private final Duration flushTimeout;
     private final Runnable exhaustionHandler;
-    private final AdaptiveTimeout acknowledgementTimeout;
+    private final PipelineHealth bulkHealth = new PipelineHealth();
     private final AdaptiveTimeout createTimeout;
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
-    private final CreationLimiter creationLimiter;
     private final CloseQueue closeQueue;
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
 
@@ -44,15 +38,13 @@ public final class WriterGroup {
             ClientLoop loop,
             MetadataClient metadata,
             MemoryBudget budget,
-            SuspectList suspects,
+            SuspectServers suspects,
             long streamBufferBytes,
             Duration flushTimeout,
             Runnable exhaustionHandler) {
         this.loop = loop;
-        this.creationLimiter = new CreationLimiter(loop.getEventLoop());
         this.closeQueue = new CloseQueue(loop.getEventLoop());
-        this.acknowledgementTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(200));
-        this.createTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(400));
+        this.createTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(120));
         this.metadata = metadata;
         this.budget = budget;
         this.suspects = suspects;
@@ -122,15 +114,11 @@ public final class WriterGroup {
         return budget;
     }
 
-    CreationLimiter getCreationLimiter() {
-        return creationLimiter;
-    }
-
     CloseQueue getCloseQueue() {
         return closeQueue;
     }
 
-    SuspectList getSuspects() {
+    SuspectServers getSuspects() {
         return suspects;
     }
 
@@ -142,8 +130,9 @@ public final class WriterGroup {
         return flushTimeout;
     }
 
-    AdaptiveTimeout getAcknowledgementTimeout() {
-        return acknowledgementTimeout;
+    /** Returns the health that streams without a flush share, because a small file has no history of its own. */
+    PipelineHealth getBulkHealth() {
+        return bulkHealth;
     }
 
     AdaptiveTimeout getCreateTimeout() {
@@ -157,18 +146,6 @@ public final class WriterGroup {
         }
         exhaustionHandler.run();
         return false;
-    }
-
-    /** Returns a random delay that spreads a step which all writers of the loop take at once. */
-    long drawDeferralNanos() {
-        long maxNanos = Math.min(writers.size() * DEFERRAL_NANOS_PER_WRITER, MAX_DEFERRAL_NANOS);
-        return loop.getEventLoop().getRandom().nextLong(maxNanos + 1);
-    }
-
-    void recordFailure(Failure failure) {
-        if (failure.getCode() != ErrorCode.LEASE_LOST && failure.getSuspectStorageId() != 0) {
-            suspects.recordFailure(failure.getSuspectStorageId());
-        }
     }
 
     void removeWriter(ChunkWriter writer) {
@@ -192,7 +169,10 @@ public final class WriterGroup {
         loop.getEventLoop().schedule(RECLAIM_INTERVAL_NANOS, () -> {
             isReclaiming.set(false);
             if (budget.hasWaiters()) {
-                writers.forEach(writer -> writer.getBuffer().finishOpenBatch());
+                for (ChunkWriter writer : List.copyOf(writers)) {
+                    writer.getBuffer().finishOpenBatch();
+                    writer.advanceStream();
+                }
                 startReclaiming();
             }
         });

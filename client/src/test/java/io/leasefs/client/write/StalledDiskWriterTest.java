@@ -12,16 +12,16 @@ import org.junit.jupiter.api.Test;
 
 class StalledDiskWriterTest extends SimulatedClientFixture {
     @Test
-    void skipsLatenessTimeoutOnceOtherWritersHaveBlamedServer() throws IOException {
+    void hedgesSoonerOnceAnotherWriterSuspectsServer() throws IOException {
         List<Long> waitMillis = measureFlushesOnStalledDisk();
 
-        assertThat(waitMillis.getFirst()).isGreaterThanOrEqualTo(200);
-        assertThat(waitMillis.getLast()).isLessThan(200);
+        assertThat(waitMillis.getFirst()).isBetween(80L, 120L);
+        assertThat(waitMillis.getLast()).isLessThan(80);
     }
 
-    /** A flush takes 65 ms, so the first probe of an unsuspected pipeline follows after 260 ms. */
+    /** A flush takes 65 ms, and so do the probe and the hedge. */
     @Test
-    void skipsProbeDelayOnceOtherWritersHaveBlamedServer() throws IOException {
+    void hedgesSoonerOnSlowNetworkOnceAnotherWriterSuspectsServer() throws IOException {
         cluster.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
         for (int index = 0; index < 60; index++) {
             startRecording(writerClient, "/warm-up-" + index);
@@ -29,8 +29,8 @@ class StalledDiskWriterTest extends SimulatedClientFixture {
 
         List<Long> waitMillis = measureFlushesOnStalledDisk();
 
-        assertThat(waitMillis.getFirst()).isGreaterThan(400);
-        assertThat(waitMillis.getLast()).isLessThan(300);
+        assertThat(waitMillis.getFirst()).isLessThan(400);
+        assertThat(waitMillis.getLast()).isLessThan(300).isLessThan(waitMillis.getFirst());
     }
 
     /** Returns the simulated milliseconds that four writers of one client wait, one after another. */

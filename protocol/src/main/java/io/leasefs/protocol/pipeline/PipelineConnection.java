@@ -58,20 +58,22 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         connection.send(request, payload);
     }
 
-    void sendProbe(PipelineStream stream) {
+    boolean sendProbe(PipelineStream stream) {
         if (!isProbeUnanswered) {
             isProbeUnanswered = true;
             probeNanos = loop.getNanoTime();
         }
         // Probes have no window, so they must not lengthen a full send queue.
-        if (connection.isWritable()) {
-            send(
-                    PipelineRequest.newBuilder()
-                            .setStreamId(stream.streamId)
-                            .setProbe(Empty.getDefaultInstance())
-                            .build(),
-                    Unpooled.EMPTY_BUFFER);
+        if (!connection.isWritable()) {
+            return false;
         }
+        send(
+                PipelineRequest.newBuilder()
+                        .setStreamId(stream.streamId)
+                        .setProbe(Empty.getDefaultInstance())
+                        .build(),
+                Unpooled.EMPTY_BUFFER);
+        return true;
     }
 
     /** Any message from the peer counts as the answer to a probe, because the real one may be queued behind data. */

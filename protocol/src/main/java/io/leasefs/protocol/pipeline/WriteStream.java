@@ -55,9 +55,9 @@ public final class WriteStream extends PipelineStream {
         connection.send(mayDefer ? deferrableAppendRequest : appendRequest, packets);
     }
 
-    /** Asks the peer and every member after it for their status. */
-    public void sendProbe() {
-        connection.sendProbe(this);
+    /** Asks the peer and every member after it for their status. Returns false, and does not, if the send queue is full. */
+    public boolean sendProbe() {
+        return connection.sendProbe(this);
     }
 
     /** Returns for how long the peer has sent nothing at all since a probe of any stream on the connection. */

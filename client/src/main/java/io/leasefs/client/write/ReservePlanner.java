@@ -1,0 +1,175 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.Protocols;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Decides whether a writer creates another chunk. It performs no I/O and reads no clock. */
+final class ReservePlanner {
+    static final int MIN_RESERVE_COUNT = 2;
+    private static final int MAX_RESERVE_COUNT = 32;
+
+    /** A recording continues for this long without a leader. */
+    private static final long RESERVE_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A lost failure domain takes reserves from thousands of clients, which must not all replace them at once. */
+    private static final long MAX_POSTPONEMENT_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /** A weakness must last for 1 to 3 times this before the writer seeks an alternative, and again after a refusal. */
+    private static final long ALTERNATIVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    enum Action {
+        NONE,
+        /** Creates a chunk on any pipeline. */
+        CREATE,
+        /** Requests a pipeline, and creates a chunk only if {@link #isImprovement} accepts it. */
+        SEEK_ALTERNATIVE
+    }
+
+    /** @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE} */
+    record Decision(Action action, long recheckNanos) {
+        static final Decision NONE = new Decision(Action.NONE, Long.MAX_VALUE);
+    }
+
+    /** A chunk that receives packets, is reserved, or is being created and then counts as reserved. */
+    record Chunk(List<Long> memberIds, boolean isInOneDomain, boolean isReserved) {}
+
+    /**
+     * A writer's state.
+     *
+     * @param openChunkCount includes the retired chunks that are not sealed yet
+     * @param uncoveredBytes the written bytes for which the receiving chunks have no room; negative if they have room
+     * @param isRecording whether the stream has flushed or requested reserves, and is not closed
+     * @param awaitsReserves whether a caller waits for the reserves themselves
+     * @param isUrgent whether packets wait for a chunk
+     */
+    record State(
+            List<Chunk> chunks,
+            int openChunkCount,
+            Set<Long> suspectIds,
+            long uncoveredBytes,
+            boolean isRecording,
+            boolean awaitsReserves,
+            boolean isUrgent) {}
+
+    private final long chunkSizeBytes;
+    private final RandomGenerator random;
+    private boolean hasSampleStart;
+    private long sampleStartNanos;
+    private long sampleStartOffset;
+    private double bytesPerNano;
+    private long replacementNanos = Long.MIN_VALUE;
+    private long alternativeNanos = Long.MAX_VALUE;
+    private int postponedCount;
+
+    ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
+        this.chunkSizeBytes = chunkSizeBytes;
+        this.random = random;
+    }
+
+    /** The estimate follows a rising rate at once, and a falling one gradually. */
+    void recordProgress(long nowNanos, long acknowledgedOffset) {
+        if (hasSampleStart) {
+            if (nowNanos - sampleStartNanos < MIN_SAMPLE_NANOS) {
+                return;
+            }
+            double sample = (double) (acknowledgedOffset - sampleStartOffset) / (nowNanos - sampleStartNanos);
+            bytesPerNano = Math.max(sample, (3 * bytesPerNano + sample) / 4);
+        }
+        hasSampleStart = true;
+        sampleStartNanos = nowNanos;
+        sampleStartOffset = acknowledgedOffset;
+    }
+
+    /** Records that a fault or a hedge has cost a chunk. Its replacement is postponed while half of the reserves remain. */
+    void recordLoss(long nowNanos) {
+        if (replacementNanos <= nowNanos) {
+            replacementNanos = nowNanos + random.nextLong(MAX_POSTPONEMENT_NANOS);
+            postponedCount = 0;
+        }
+        postponedCount++;
+    }
+
+    Decision decideCreation(State state, long nowNanos) {
+        int reserveCount = (int) state.chunks.stream().filter(Chunk::isReserved).count();
+        int requiredCount = countChunks(state.uncoveredBytes);
+        long recheckNanos = Long.MAX_VALUE;
+        if (state.isRecording) {
+            // One reserve beyond the expected bytes is for a hedge.
+            long expectedBytes = (long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes);
+            int fullCount = Math.max(MIN_RESERVE_COUNT, countChunks(expectedBytes) + 1);
+            boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
+            int missingCount = isPostponed ? Math.min(postponedCount, fullCount / 2) : 0;
+            int activeCount = reserveCount == state.chunks.size() ? 1 : 0;
+            requiredCount = Math.max(requiredCount, fullCount - missingCount + activeCount);
+            recheckNanos = isPostponed ? replacementNanos : recheckNanos;
+        }
+        if (state.openChunkCount >= Protocols.MAX_OPEN_CHUNKS) {
+            return Decision.NONE;
+        }
+        if (reserveCount < requiredCount || (state.isUrgent && reserveCount == 0)) {
+            return new Decision(Action.CREATE, recheckNanos);
+        }
+        boolean lacksTarget = (state.isRecording || state.isUrgent) && !hasReserveWithoutSuspect(state);
+        if (state.isUrgent && lacksTarget) {
+            return new Decision(Action.SEEK_ALTERNATIVE, recheckNanos);
+        }
+        if (!lacksTarget
+                && !hasChunkInOneDomain(state)
+                && listCommonMembers(state).isEmpty()) {
+            alternativeNanos = Long.MAX_VALUE;
+        } else if (alternativeNanos == Long.MAX_VALUE) {
+            delayAlternative(nowNanos);
+        }
+        return nowNanos >= alternativeNanos
+                ? new Decision(Action.SEEK_ALTERNATIVE, recheckNanos)
+                : new Decision(Action.NONE, Math.min(recheckNanos, alternativeNanos));
+    }
+
+    /**
+     * Returns whether {@code candidate} removes a weakness of the writer's chunks. A small cluster, or one with a single
+     * failure domain, may have no such pipeline, so a refusal delays the next request.
+     */
+    boolean isImprovement(State state, Chunk candidate, long nowNanos) {
+        boolean isImprovement = (hasChunkInOneDomain(state) && !candidate.isInOneDomain)
+                || !candidate.memberIds.containsAll(listCommonMembers(state))
+                || (!hasReserveWithoutSuspect(state) && Collections.disjoint(candidate.memberIds, state.suspectIds));
+        if (!isImprovement) {
+            delayAlternative(nowNanos);
+        }
+        return isImprovement;
+    }
+
+    private void delayAlternative(long nowNanos) {
+        alternativeNanos = nowNanos + random.nextLong(ALTERNATIVE_DELAY_NANOS, 3 * ALTERNATIVE_DELAY_NANOS);
+    }
+
+    private static boolean hasReserveWithoutSuspect(State state) {
+        return state.chunks.stream()
+                .anyMatch(chunk -> chunk.isReserved && Collections.disjoint(chunk.memberIds, state.suspectIds));
+    }
+
+    private static boolean hasChunkInOneDomain(State state) {
+        return state.chunks.stream().anyMatch(Chunk::isInOneDomain);
+    }
+
+    /** Returns the servers whose failure would leave a recording without any chunk. */
+    private static List<Long> listCommonMembers(State state) {
+        if (!state.isRecording || state.chunks.isEmpty()) {
+            return List.of();
+        }
+        var memberIds = new ArrayList<>(state.chunks.get(0).memberIds);
+        state.chunks.forEach(chunk -> memberIds.retainAll(chunk.memberIds));
+        return memberIds;
+    }
+
+    private int countChunks(long byteCount) {
+        return byteCount <= 0 ? 0 : (int) Math.min(MAX_RESERVE_COUNT, (byteCount - 1) / chunkSizeBytes + 1);
+    }
+}

@@ -1,0 +1,135 @@
+package io.leasefs.client.write;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.leasefs.client.write.ReservePlanner.Action;
+import io.leasefs.client.write.ReservePlanner.Chunk;
+import io.leasefs.client.write.ReservePlanner.State;
+import io.leasefs.protocol.Protocols;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A chunk is written as its servers' digits, with "*" if it is active and "!" if it is in one domain. Server 9 is a suspect. */
+class ReservePlannerTest {
+    private static final long CHUNK_BYTES = 64_000_000;
+
+    private final ReservePlanner planner = new ReservePlanner(CHUNK_BYTES, new SplittableRandom(1));
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case                      | chunks            | uncovered | recording | urgent | at once          | after 3 s
+        empty file                  | ''                | 0         | false     | false  | NONE             | NONE
+        first byte                  | ''                | 1         | false     | false  | CREATE           | CREATE
+        small file                  | *123              | -1        | false     | false  | NONE             | NONE
+        bulk backlog                | *123 456          | 64000001  | false     | false  | CREATE           | CREATE
+        late small file             | *123              | -1        | false     | true   | CREATE           | CREATE
+        one reserve                 | *123 456          | -1        | true      | false  | CREATE           | CREATE
+        two reserves                | *123 456 123      | -1        | true      | false  | NONE             | NONE
+        no active chunk             | 456 123           | 0         | true      | false  | CREATE           | CREATE
+        hedge has a target          | *129 459 123      | -1        | true      | true   | NONE             | NONE
+        hedge lacks a target        | *123 459 129      | -1        | true      | true   | SEEK_ALTERNATIVE | SEEK_ALTERNATIVE
+        all reserves have a suspect | *123 459 129      | -1        | true      | false  | NONE             | SEEK_ALTERNATIVE
+        one server in all chunks    | *123 345 367      | -1        | true      | false  | NONE             | SEEK_ALTERNATIVE
+        reserve in one domain       | *123 !456 123     | -1        | true      | false  | NONE             | SEEK_ALTERNATIVE
+        idle file in one domain     | *!123             | -1        | false     | false  | NONE             | SEEK_ALTERNATIVE
+        """)
+    void decidesCreation(
+            String name,
+            String chunks,
+            long uncoveredBytes,
+            boolean isRecording,
+            boolean isUrgent,
+            Action expectedAction,
+            Action expectedLaterAction) {
+        State state = createState(chunks, uncoveredBytes, isRecording, isUrgent);
+
+        assertThat(planner.decideCreation(state, 0).action()).isEqualTo(expectedAction);
+        assertThat(planner.decideCreation(state, SECONDS.toNanos(3)).action()).isEqualTo(expectedLaterAction);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # bytes per second | room in the active chunk | losses | reserves
+        37500              | 0                        | 0      | 2
+        1000000            | 0                        | 0      | 3
+        1000000            | 60000000                 | 0      | 2
+        12500000           | 0                        | 0      | 25
+        900000000          | 0                        | 0      | 33
+        37500              | 0                        | 2      | 1
+        12500000           | 0                        | 1      | 24
+        12500000           | 0                        | 20     | 13
+        """)
+    void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
+        long nowNanos = SECONDS.toNanos(1);
+        planner.recordProgress(0, 0);
+        planner.recordProgress(nowNanos, bytesPerSecond);
+        for (int index = 0; index < lossCount; index++) {
+            planner.recordLoss(nowNanos);
+        }
+
+        var chunks = new ArrayList<>(List.of("*123"));
+        while (planner.decideCreation(createState(String.join(" ", chunks), -roomBytes, true, false), nowNanos)
+                        .action()
+                == Action.CREATE) {
+            chunks.add("456");
+        }
+
+        assertThat(chunks).hasSize(1 + expectedCount);
+    }
+
+    @Test
+    void replacesLostReserveAtRecheckTime() {
+        State state = createState("*123 456", -1, true, false);
+        planner.recordLoss(0);
+
+        long recheckNanos = planner.decideCreation(state, 0).recheckNanos();
+
+        assertThat(recheckNanos).isBetween(1L, SECONDS.toNanos(8));
+        assertThat(planner.decideCreation(state, recheckNanos).action()).isEqualTo(Action.CREATE);
+    }
+
+    @Test
+    void createsNothingAtLimitOfOpenChunks() {
+        var state = new State(List.of(), Protocols.MAX_OPEN_CHUNKS, Set.of(), 1, true, false, true);
+
+        assertThat(planner.decideCreation(state, 0).action()).isEqualTo(Action.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        *!123 !456 !123 | !456 | false
+        *!123 !456 !123 | 457  | true
+        *123 123 123    | 321  | false
+        *123 123 123    | 124  | true
+        *123 459 129    | 469  | false
+        *123 459 129    | 456  | true
+        """)
+    void acceptsOnlyImprovement(String chunks, String candidate, boolean isExpected) {
+        assertThat(planner.isImprovement(createState(chunks, -1, true, false), parseChunk(candidate), 0))
+                .isEqualTo(isExpected);
+    }
+
+    private static State createState(String text, long uncoveredBytes, boolean isRecording, boolean isUrgent) {
+        List<Chunk> chunks = Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(text)
+                .map(ReservePlannerTest::parseChunk)
+                .toList();
+        return new State(chunks, chunks.size(), Set.of(9L), uncoveredBytes, isRecording, false, isUrgent);
+    }
+
+    private static Chunk parseChunk(String text) {
+        List<Long> memberIds = text.chars()
+                .filter(Character::isDigit)
+                .mapToObj(digit -> (long) digit - '0')
+                .toList();
+        return new Chunk(memberIds, text.contains("!"), !text.contains("*"));
+    }
+}
