@@ -6,6 +6,7 @@ import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.pipeline.WriteStatistics;
 import io.leasefs.chunkserver.read.ReadService;
+import io.leasefs.chunkserver.read.ReaderConnections;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.report.CommandProcessor;
@@ -132,13 +133,14 @@ public final class ChunkServer {
                 .setBootId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
         var grants = new GrantVerifier(loop, grantSigner, volumes.getState().seenPosition());
+        var readers = new ReaderConnections();
         var table = new ReplicaTable();
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
 
         var pipelineService = new PipelineService(
-                loop, network, endpoint, volumes, table, replicaManager, grants, settings.writeBufferBytes());
+                loop, network, endpoint, volumes, table, replicaManager, grants, readers, settings.writeBufferBytes());
         network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
-        var readService = new ReadService(loop, grants, volumes, table, replicaManager);
+        var readService = new ReadService(loop, grants, readers, volumes, table, replicaManager);
         readService.listen(network, readLoops);
 
         var copier = new ReplicaCopier(

@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chunk servers honor only what the leader granted. */
 final class GrantTest {
@@ -128,9 +130,30 @@ final class GrantTest {
         verifier.recordPosition(createPosition(1, 3));
         assertThat(isExpired(verifier, createPosition(0, 10))).isFalse();
 
-        fixture.scheduler.runFor(GrantVerifier.EXPIRY_DELAY.multipliedBy(2).plusSeconds(1));
+        for (int second = 0; second <= 2 * GrantVerifier.EXPIRY_DELAY.toSeconds(); second++) {
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+            verifier.recordPosition(createPosition(1, 3));
+        }
         assertThat(isExpired(verifier, createPosition(0, 11))).isTrue();
         assertThat(isExpired(verifier, createPosition(1, 3))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiryWaitsForLeaderButNotForever(boolean doesLeaderReturn) {
+        var verifier = new GrantVerifier(
+                fixture.network.addHost("verifier").startProcess().createLoop(), GRANT_SIGNER, createPosition(0, 5));
+        verifier.recordPosition(createPosition(0, 10));
+        verifier.recordPosition(createPosition(0, 11));
+
+        fixture.scheduler.runFor(Duration.ofSeconds(140));
+        assertThat(isExpired(verifier, createPosition(0, 10))).isFalse();
+        if (doesLeaderReturn) {
+            verifier.recordPosition(createPosition(0, 11));
+        }
+        fixture.scheduler.runFor(Duration.ofSeconds(doesLeaderReturn ? 2 : 12));
+
+        assertThat(isExpired(verifier, createPosition(0, 10))).isTrue();
     }
 
     private static boolean isExpired(GrantVerifier verifier, LogPosition position) {

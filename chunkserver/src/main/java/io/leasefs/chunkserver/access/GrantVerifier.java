@@ -24,14 +24,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A grant is dated by the leader's log position, and expires once this server has known a later position for
  * {@link #EXPIRY_DELAY}. Whatever withdraws access, such as a revocation or a rename, is a log entry, so it ends all
  * earlier grants within twice that delay, and no two clocks have to agree.
+ *
+ * <p>No grant can be renewed without a leader, so an expiry waits for one, for up to {@link #MAX_POSTPONEMENT}.
  */
 public final class GrantVerifier {
     public static final Duration EXPIRY_DELAY = Duration.ofSeconds(30);
+
+    /** A leader sends its position every second. */
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration MAX_POSTPONEMENT = Duration.ofSeconds(150);
+    private static final Duration POSTPONEMENT_STEP = Duration.ofSeconds(1);
 
     private final EventLoop loop;
     private final GrantSigner signer;
     private volatile LogPosition minPosition;
     private @Nullable LogPosition latestPosition;
+    private long lastPositionNanos;
     private boolean isExpiryScheduled;
 
     /** Creates a verifier that refuses grants from before {@code storedPosition} until it hears from a leader. */
@@ -47,6 +56,7 @@ public final class GrantVerifier {
             minPosition = position;
         }
         latestPosition = position;
+        lastPositionNanos = loop.getNanoTime();
         scheduleExpiry();
     }
 
@@ -99,12 +109,19 @@ public final class GrantVerifier {
         LogPosition position = Objects.requireNonNull(latestPosition);
         if (!isExpiryScheduled && !position.equals(minPosition)) {
             isExpiryScheduled = true;
-            loop.schedule(EXPIRY_DELAY.toNanos(), () -> {
-                isExpiryScheduled = false;
-                minPosition = position;
-                scheduleExpiry();
-            });
+            loop.schedule(EXPIRY_DELAY.toNanos(), () -> expireGrants(position));
         }
+    }
+
+    private void expireGrants(LogPosition position) {
+        long silenceNanos = loop.getNanoTime() - lastPositionNanos;
+        if (silenceNanos > LEADER_TIMEOUT.toNanos() && silenceNanos < MAX_POSTPONEMENT.toNanos()) {
+            loop.schedule(POSTPONEMENT_STEP.toNanos(), () -> expireGrants(position));
+            return;
+        }
+        isExpiryScheduled = false;
+        minPosition = position;
+        scheduleExpiry();
     }
 
     private static Failure createDenial(Scope scope, long fileId) {

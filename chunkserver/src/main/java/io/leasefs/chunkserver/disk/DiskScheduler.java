@@ -38,6 +38,7 @@ public final class DiskScheduler {
     private int consecutiveReadCount;
     private int runningSliceCount;
     private int runningWriteCount;
+    private boolean wasLastSliceSlow;
     private boolean areWritesHung;
 
     /** The executors of {@code device} run the tasks that this scheduler starts. */
@@ -54,6 +55,11 @@ public final class DiskScheduler {
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
     public Executor getReadExecutor(Object flow) {
         return task -> submitRead(flow, task);
+    }
+
+    /** Returns whether the last slice took long enough for a seek to matter. */
+    public synchronized boolean hasSlowSlices() {
+        return wasLastSliceSlow;
     }
 
     public synchronized boolean isIdle() {
@@ -127,7 +133,8 @@ public final class DiskScheduler {
 
     private synchronized void finishSlice(long durationNanos) {
         runningSliceCount--;
-        if (durationNanos > TARGET_SLICE_NANOS) {
+        wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
+        if (wasLastSliceSlow) {
             sliceLimit = Math.max(1, sliceLimit / 2);
             fastSliceCount = 0;
         } else if (hasQueuedSlice() && ++fastSliceCount >= FAST_ROUNDS_PER_INCREASE * sliceLimit) {

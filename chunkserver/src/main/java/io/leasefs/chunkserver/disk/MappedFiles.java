@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.disk;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalListener;
+import io.leasefs.protocol.transport.FileDescriptors;
 import io.leasefs.protocol.transport.MappedRange;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * is truncated or unreadable fails one socket write and raises no signal. Thread-safe.
  */
 final class MappedFiles {
-    private static final int MAX_MAPPING_COUNT = 512;
+    /** Each mapping holds a descriptor. */
+    private static final int MAX_MAPPING_COUNT = Math.clamp(FileDescriptors.getLimit() / 32, 1, 512);
 
     /** A mapping counts once per this many bytes. That bounds the page tables, which take 1/512 of the mapped size. */
     private static final long WEIGHT_UNIT_BYTES = 128 << 20;

@@ -40,7 +40,7 @@ public final class WriteMonitor {
     private final Runnable changeListener;
     private final List<Task> tasks = new ArrayList<>();
     private long meanLatencyNanos;
-    private long delayNanos;
+    private volatile long delayNanos;
     private int fastWriteCount;
     private int stalledTickCount;
 
@@ -70,6 +70,7 @@ public final class WriteMonitor {
         return delayNanos;
     }
 
+    /** Any thread may call it. */
     public boolean isSlow() {
         return delayNanos > 0;
     }

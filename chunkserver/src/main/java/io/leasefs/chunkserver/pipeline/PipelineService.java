@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.pipeline;
 
 import io.leasefs.chunkserver.access.GrantVerifier;
+import io.leasefs.chunkserver.read.ReaderConnections;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.volume.VolumeSet;
@@ -33,6 +34,7 @@ public final class PipelineService {
     final ReplicaTable table;
     final ReplicaManager replicaManager;
     final GrantVerifier grants;
+    final ReaderConnections readers;
     final PipelinePool downstreamPool;
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
@@ -63,12 +65,14 @@ public final class PipelineService {
             ReplicaTable table,
             ReplicaManager replicaManager,
             GrantVerifier grants,
+            ReaderConnections readers,
             long writeBufferBytes) {
         this.loop = loop;
         this.localEndpoint = localEndpoint;
         this.volumes = volumes;
         this.table = table;
         this.grants = grants;
+        this.readers = readers;
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
         this.watches = new WatchRegistry(table);

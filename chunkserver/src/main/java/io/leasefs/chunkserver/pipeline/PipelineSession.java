@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.pipeline;
 
+import io.leasefs.chunkserver.read.ReaderConnections;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.pipeline.HeartbeatMonitor;
@@ -16,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One accepted pipeline connection, from a writer, a reader or an upstream server. */
 final class PipelineSession implements ConnectionListener<PipelineRequest> {
@@ -29,6 +31,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
     private final Connection<PipelineResponse> connection;
     private final Long2ObjectMap<SessionStream> streams = new Long2ObjectLinkedOpenHashMap<>();
     private HeartbeatMonitor monitor;
+    private ReaderConnections.@Nullable Registration registration;
     private int backlogCount;
     private boolean isPaused;
     private boolean isClosed;
@@ -115,6 +118,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
                 : service.grants.findRefusal(request.getCreate());
         if (refusal == null) {
             connection.markAuthenticated();
+            updateRegistration(request.hasCreate());
         }
         if (stream != null) {
             stream.close();
@@ -129,6 +133,16 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
             var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
             addStream(streamId, writeStream);
             writeStream.createReplicas();
+        }
+    }
+
+    /** A connection counts as a reader's until it opens a write stream. */
+    private void updateRegistration(boolean isWriting) {
+        if (registration == null) {
+            registration = service.readers.registerConnection(service.loop, this::close);
+        }
+        if (isWriting) {
+            registration.unregister();
         }
     }
 
@@ -169,6 +183,9 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
 
     private void close() {
         isClosed = true;
+        if (registration != null) {
+            registration.unregister();
+        }
         monitor.stop();
         connection.close();
         new ArrayList<>(streams.values()).forEach(SessionStream::close);

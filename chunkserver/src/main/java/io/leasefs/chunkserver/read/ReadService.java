@@ -32,7 +32,9 @@ public final class ReadService {
 
     final LongAdder sentBytes = new LongAdder();
     private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
+    private final DiskReads diskReads = new DiskReads();
     final GrantVerifier grants;
+    final ReaderConnections readers;
     private final EventLoop serverLoop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
@@ -41,11 +43,13 @@ public final class ReadService {
     public ReadService(
             EventLoop serverLoop,
             GrantVerifier grants,
+            ReaderConnections readers,
             VolumeSet volumes,
             ReplicaTable table,
             ReplicaManager replicaManager) {
         this.serverLoop = serverLoop;
         this.grants = grants;
+        this.readers = readers;
         this.volumes = volumes;
         this.table = table;
         this.replicaManager = replicaManager;
@@ -88,22 +92,20 @@ public final class ReadService {
         if (replica == null) {
             throw createUnavailable(request);
         }
-        return DiskTasks.submitTask(
-                volumes.getVolume(replica).getScheduler().getReadExecutor(replica),
-                loop,
-                () -> readPackets(replica, request));
+        return diskReads
+                .submitRead(loop, volumes.getVolume(replica), replica, request)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        handleError(replica, request, DiskTasks.unwrapIoException(error))));
     }
 
-    private ByteBuf readPackets(StoredReplica replica, ReadRequest request) throws IOException {
-        try {
-            return replica.readPackets(request.getOffset(), request.getLength());
-        } catch (DamagedReplicaException e) {
+    private IOException handleError(StoredReplica replica, ReadRequest request, IOException error) {
+        if (error instanceof DamagedReplicaException) {
             if (!replica.equals(table.findReplica(replica.getChunkId()))) {
-                throw createUnavailable(request);
+                return createUnavailable(request);
             }
-            serverLoop.execute(() -> replicaManager.reportDamage(replica, e));
-            throw e;
+            serverLoop.execute(() -> replicaManager.reportDamage(replica, error));
         }
+        return error;
     }
 
     private @Nullable StoredReplica findReplica(ReadRequest request) {

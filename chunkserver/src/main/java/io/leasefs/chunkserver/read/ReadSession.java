@@ -41,6 +41,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
     private final Connection<ReadResponse> connection;
     private final Queue<ReadRequest> queuedRequests = new ArrayDeque<>();
     private EventLoop.@Nullable Timer sendTimer;
+    private ReaderConnections.@Nullable Registration registration;
     private int runningCount;
     private int chargedCount;
     private long releasedCount;
@@ -110,7 +111,10 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             connection.send(response.setFailure(refusal).build());
             return;
         }
-        connection.markAuthenticated();
+        if (registration == null) {
+            connection.markAuthenticated();
+            registration = service.readers.registerConnection(loop, this::close);
+        }
         // A response holds whole packets, so it may exceed the range at both ends.
         long chargedBytes =
                 Math.clamp(request.getLength(), 0, Protocols.MAX_READ_BYTES) + 2L * Packets.MAX_PAYLOAD_BYTES;
@@ -199,6 +203,9 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
 
     private void close() {
         isClosed = true;
+        if (registration != null) {
+            registration.unregister();
+        }
         cancelSendTimer();
         queuedRequests.clear();
         connection.close();

@@ -41,6 +41,9 @@ public final class Volume {
     /** A disk without a write for this long gets a sync, so that a hang is noticed on an idle server too. */
     private static final long MAX_IDLE_NANOS = Duration.ofMillis(750).toNanos();
 
+    /** Twice the flush interval of a recording. */
+    private static final long PACKET_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final long MAX_RESERVE_BYTES = 1L << 30;
     private static final int RESERVE_DIVISOR = 20;
     private static final int EARLY_CHECK_DIVISOR = 16;
@@ -64,6 +67,7 @@ public final class Volume {
     private Space space = new Space(0, 0);
     private long chargedBytes;
     private long lastWriteNanos;
+    private volatile long lastPacketNanos;
     private boolean isLoading;
     private boolean isChecking;
     private boolean needsWriteCheck;
@@ -84,6 +88,7 @@ public final class Volume {
             Runnable healthListener) {
         this.loop = loop;
         this.device = device;
+        this.lastPacketNanos = loop.getNanoTime() - PACKET_EXPIRY_NANOS;
         this.stores = stores;
         this.changeListener = changeListener;
         this.healthListener = healthListener;
@@ -113,6 +118,11 @@ public final class Volume {
 
     public WriteMonitor getMonitor() {
         return monitor;
+    }
+
+    /** Returns whether a packet has arrived recently, so that a flush is likely. Any thread may call it. */
+    public boolean isReceivingPackets() {
+        return loop.getNanoTime() - lastPacketNanos < PACKET_EXPIRY_NANOS;
     }
 
     /** Valid once the volume is loaded. Any thread may call it. */
@@ -187,6 +197,7 @@ public final class Volume {
             return false;
         }
         chargedBytes += byteCount;
+        lastPacketNanos = loop.getNanoTime();
         // Other servers on this file system use the same free space, and together they must not use the reserve.
         if (chargedBytes > getAvailableBytes() / EARLY_CHECK_DIVISOR && failedCheckCount == 0) {
             startCheck();

@@ -26,6 +26,7 @@ public final class AsyncReader {
     private final long fileId;
     private final FileLayout layout;
     private final FileFollower follower;
+    private final LayoutRenewer renewer;
     private final ReadAheadPolicy readAheadPolicy;
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
@@ -37,6 +38,8 @@ public final class AsyncReader {
         this.fileId = fileId;
         this.layout = layout;
         this.follower = new FileFollower(group, fileId, layout);
+        this.renewer = new LayoutRenewer(group, fileId, layout);
+        renewer.recordRead(0);
         this.readAheadPolicy = group.createReadAheadPolicy();
         this.replicaRotation = loop.getEventLoop().getRandom().nextInt(Protocols.REPLICA_COUNT);
     }
@@ -104,7 +107,10 @@ public final class AsyncReader {
     /** Fails pending waits and all later calls. */
     public void close() {
         isClosed = true;
-        loop.trySubmit(() -> follower.onFailure(createClosedError()));
+        loop.trySubmit(() -> {
+            renewer.stopRenewals();
+            follower.onFailure(createClosedError());
+        });
     }
 
     public boolean isClosed() {
@@ -128,7 +134,10 @@ public final class AsyncReader {
     }
 
     CompletableFuture<Block> fetchBlock(long startOffset, long endOffset) {
-        return submit(result -> new BlockFetch(group, this, startOffset, endOffset, result).start());
+        return submit(result -> {
+            renewer.recordRead(startOffset);
+            new BlockFetch(group, this, startOffset, endOffset, result).start();
+        });
     }
 
     /** Locates {@code offset}. Must be called on the loop. */

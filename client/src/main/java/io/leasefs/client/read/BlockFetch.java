@@ -136,7 +136,7 @@ final class BlockFetch implements ClientLoop.Operation {
                 code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
     }
 
-    private record Source(ServerEndpoint server, int chunkIndex, long version) {}
+    private record Source(ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse) {}
 
     /** One pass over the replicas of one extent. */
     private final class Round {
@@ -159,11 +159,13 @@ final class BlockFetch implements ClientLoop.Operation {
             servers.forEach(server ->
                     scores.put(server.getStorageId(), group.getSuspects().getScore(List.of(server))));
             servers.sort(Comparator.comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L)));
-            servers.forEach(server -> sources.add(new Source(server, extent.chunkIndex(), extent.version())));
+            servers.forEach(server ->
+                    sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1)));
             for (PartialReplica replica : extent.partialReplicas()) {
                 if (replica.getExtent().getStartOffset() <= offset
                         && offset < replica.getExtent().getEndOffset()) {
-                    sources.add(new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion()));
+                    sources.add(
+                            new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion(), false));
                 }
             }
         }
@@ -197,6 +199,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setVersion(source.version())
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
+                    .setMayRefuse(source.mayRefuse())
                     .setGrant(reader.getLayout().getGrant())
                     .setLength((int) (limitOffset - offset));
             group.getBalancer().readPackets(group.getLoop(), server.getAddress(), request, new ReadListener() {
@@ -213,9 +216,24 @@ final class BlockFetch implements ClientLoop.Operation {
 
                 @Override
                 public void onFailure(Failure failure) {
-                    handleFailure(source, failure);
+                    if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
+                        handleRefusal(source);
+                    } else {
+                        handleFailure(source, failure);
+                    }
                 }
             });
+        }
+
+        /** A server whose disk is slow is asked again after the others, and then must not refuse. */
+        private void handleRefusal(Source source) {
+            group.getSuspects().recordDelay(List.of(source.server()));
+            if (equals(round)) {
+                sources.remove(source);
+                sources.add(new Source(source.server(), source.chunkIndex(), source.version(), false));
+                requestCount--;
+                readNextReplica();
+            }
         }
 
         private void handleFailure(Source source, Failure failure) {

@@ -30,6 +30,8 @@ final class FileFollower implements FileObserver.Listener {
     }
 
     void waitForData(long offset, CompletableFuture<Long> result) {
+        // A follower that lags never has to wait, and without a leader a stopped observer could not start again.
+        lastWaitNanos = group.getLoop().getEventLoop().getNanoTime();
         if (layout.getLength() > offset) {
             result.complete(layout.getLength());
             return;

@@ -44,6 +44,27 @@ final class FileLayout {
 
     /** Adds what an observation shows, up to {@code provenLength}. */
     void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
+        addSealedChunks(list, provenLength);
+        openExtents
+                .keySet()
+                .removeIf(chunkIndex ->
+                        list.getOpenChunksList().stream().noneMatch(chunk -> chunk.getChunkIndex() == chunkIndex));
+        for (OpenChunkWatch watch : watches) {
+            Extent extent = watch.findExtent(provenLength);
+            if (extent != null) {
+                openExtents.merge(
+                        extent.chunkIndex(),
+                        extent,
+                        (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
+            }
+        }
+        length = Math.max(length, provenLength);
+        modificationTimeMillis = list.getStatus().getModificationTimeMillis();
+        isFileOpen = list.getStatus().getIsOpen();
+    }
+
+    /** Adds the grant of {@code list}, and its sealed extents up to {@code provenLength}. */
+    void addSealedChunks(ChunkList list, long provenLength) {
         if (sealedExtents.size() > MAX_SEALED_EXTENT_COUNT) {
             sealedExtents.clear();
         }
@@ -62,23 +83,7 @@ final class FileLayout {
                                 chunk.getPartialReplicasList()));
             }
         }
-        openExtents
-                .keySet()
-                .removeIf(chunkIndex ->
-                        list.getOpenChunksList().stream().noneMatch(chunk -> chunk.getChunkIndex() == chunkIndex));
-        for (OpenChunkWatch watch : watches) {
-            Extent extent = watch.findExtent(provenLength);
-            if (extent != null) {
-                openExtents.merge(
-                        extent.chunkIndex(),
-                        extent,
-                        (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
-            }
-        }
         grant = list.getGrant();
-        length = Math.max(length, provenLength);
-        modificationTimeMillis = list.getStatus().getModificationTimeMillis();
-        isFileOpen = list.getStatus().getIsOpen();
     }
 
     @Nullable

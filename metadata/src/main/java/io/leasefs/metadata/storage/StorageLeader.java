@@ -53,7 +53,6 @@ final class StorageLeader implements ReportListener {
     private final AdminCommands adminCommands;
     private final long chunkSizeBytes;
     private final Decommissions decommissions;
-    private long announcedIndex;
     private long nextAnnouncementNanos;
 
     StorageLeader(
@@ -89,7 +88,6 @@ final class StorageLeader implements ReportListener {
         chunkSizeBytes = settings.chunkSizeBytes();
 
         decommissions = new Decommissions(scope);
-        announcedIndex = state.getAppliedIndex();
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
@@ -282,12 +280,10 @@ final class StorageLeader implements ReportListener {
             return;
         }
         nextAnnouncementNanos = scope.getNanos() + POSITION_INTERVAL_NANOS;
-        boolean hasLogGrown = scope.state().getAppliedIndex() != announcedIndex;
-        announcedIndex = scope.state().getAppliedIndex();
         for (ServerState server : scope.directory().getServers()) {
             if (server.isResponsive() && !server.getStream().hasAcceptedTerm(scope.term())) {
                 scope.commands().sendPosition(server.getStream());
-            } else if (hasLogGrown) {
+            } else {
                 scope.commands().addDeferredCommand(server.getStream(), _ -> {});
             }
         }

@@ -2,13 +2,11 @@ package io.leasefs.protocol.transport;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -23,9 +21,7 @@ final class ClientConnectionLimit implements ServerCallHandler<byte[], byte[]> {
     /** Leaves a quarter of the descriptors to files, other nodes and unauthenticated sockets. */
     ClientConnectionLimit(ServerCallHandler<byte[], byte[]> handler) {
         this.handler = handler;
-        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount();
-        maxCount = Ints.saturatedCast(descriptorCount / 4 * 3);
+        maxCount = Ints.saturatedCast(FileDescriptors.getLimit() / 4 * 3);
         permits = new Semaphore(maxCount);
     }
 

@@ -38,6 +38,7 @@ final class UnauthenticatedSockets {
     private final Map<SocketKey, PendingSocket> sockets = new LinkedHashMap<>();
 
     private long totalBytes;
+    private long maxSocketCount = MAX_SOCKET_COUNT;
 
     UnauthenticatedSockets(long timeoutMillis) {
         this.timeoutMillis = timeoutMillis;
@@ -82,6 +83,7 @@ final class UnauthenticatedSockets {
             closeSocket(closedSocket);
         }
         sockets.put(socket.key, socket);
+        maxSocketCount = Math.min(MAX_SOCKET_COUNT, FileDescriptors.getLimit() / 4);
         enforceSharedLimits();
     }
 
@@ -97,7 +99,7 @@ final class UnauthenticatedSockets {
     }
 
     private void enforceSharedLimits() {
-        while (sockets.size() > MAX_SOCKET_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+        while (sockets.size() > maxSocketCount || totalBytes > MAX_TOTAL_BYTES) {
             closeSocket(sockets.values().iterator().next());
         }
     }

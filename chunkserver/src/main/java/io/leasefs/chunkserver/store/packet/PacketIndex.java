@@ -24,7 +24,7 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
     public record StoredRange(long position, int lengthBytes, long startOffset) {}
 
     /**
-     * Returns the range that holds the {@code length} bytes at {@code offset}, cut to the extent and to one message, or
+     * Returns the range that holds the {@code length} bytes at {@code offset}, cut to the extent and to 2 MiB per 1 MiB, or
      * null if {@code offset} is outside the extent.
      */
     public @Nullable StoredRange findRange(long offset, int length) {
@@ -36,7 +36,7 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
         long endPosition = findEndPosition(Math.min(offset + length, extent.getEndOffset()));
         return new StoredRange(
                 position,
-                (int) Math.min(endPosition - position, Protocols.MAX_MESSAGE_PAYLOAD_BYTES),
+                (int) Math.min(endPosition - position, Math.max(Protocols.MAX_MESSAGE_PAYLOAD_BYTES, 2L * length)),
                 offsets[entryIndex]);
     }
 

@@ -1,0 +1,188 @@
+package io.leasefs.chunkserver.read;
+
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.volume.Volume;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads that wait for a disk, in one queue per replica. On a disk that seeks, consecutive requests share one read.
+ * A request with {@code may_refuse} is refused when its disk is slow or its queue does not move. Thread-safe.
+ */
+final class DiskReads {
+    /** Leaves another replica the same time again, within 300 ms. */
+    private static final long MAX_STALL_NANOS = Duration.ofMillis(150).toNanos();
+
+    private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** A hard disk then transfers for 89% of its time. */
+    private static final int MAX_MERGED_BYTES = 8 << 20;
+
+    /** What a flush may have to wait for: 20 ms of a hard disk. */
+    private static final int MAX_MERGED_BYTES_BESIDE_WRITES = 2 << 20;
+
+    /** One request, whose result completes on {@code loop}. */
+    private record Read(EventLoop loop, long offset, int length, CompletableFuture<ByteBuf> result) {
+        long getEndOffset() {
+            return offset + length;
+        }
+
+        void completeWith(ByteBuf packets) {
+            loop.execute(() -> {
+                if (!result.complete(packets)) {
+                    packets.release();
+                }
+            });
+        }
+    }
+
+    /** Exists while exactly one task for it waits in the disk's scheduler. */
+    private static final class ReplicaQueue {
+        final List<Read> reads = new ArrayList<>();
+        long lastProgressNanos;
+    }
+
+    private final Map<StoredReplica, ReplicaQueue> queues = new HashMap<>();
+
+    /** Returns the result of {@link StoredReplica#readPackets}, on {@code loop}, which must be the calling thread. */
+    CompletableFuture<ByteBuf> submitRead(EventLoop loop, Volume volume, StoredReplica replica, ReadRequest request) {
+        var read = new Read(loop, request.getOffset(), request.getLength(), new CompletableFuture<>());
+        if (request.getMayRefuse()) {
+            if (volume.getMonitor().isSlow()) {
+                return CompletableFuture.supplyAsync(() -> read, loop)
+                        .thenCompose(_ -> CompletableFuture.failedFuture(createRefusal(volume)));
+            }
+            scheduleCheck(volume, replica, read);
+        }
+        queueRead(volume, replica, read);
+        return read.result();
+    }
+
+    private synchronized void queueRead(Volume volume, StoredReplica replica, Read read) {
+        ReplicaQueue queue = queues.get(replica);
+        if (queue == null) {
+            queue = new ReplicaQueue();
+            queue.lastProgressNanos = read.loop().getNanoTime();
+            queues.put(replica, queue);
+            scheduleTask(volume, replica);
+        }
+        queue.reads.add(read);
+    }
+
+    private void scheduleTask(Volume volume, StoredReplica replica) {
+        volume.getScheduler().getReadExecutor(replica).execute(() -> serveReads(volume, replica));
+    }
+
+    private void scheduleCheck(Volume volume, StoredReplica replica, Read read) {
+        EventLoop.Timer timer = read.loop().schedule(CHECK_INTERVAL_NANOS, () -> {
+            boolean isSlow = volume.getMonitor().isSlow();
+            if (tryRemoveRead(replica, read, isSlow ? 0 : MAX_STALL_NANOS) || isSlow) {
+                read.result().completeExceptionally(createRefusal(volume));
+            } else {
+                scheduleCheck(volume, replica, read);
+            }
+        });
+        read.result().whenComplete((_, _) -> timer.cancel());
+    }
+
+    /** Removes {@code read} if it is queued, and its queue has not moved for {@code minStallNanos}. */
+    private synchronized boolean tryRemoveRead(StoredReplica replica, Read read, long minStallNanos) {
+        ReplicaQueue queue = queues.get(replica);
+        return queue != null
+                && read.loop().getNanoTime() - queue.lastProgressNanos >= minStallNanos
+                && queue.reads.remove(read);
+    }
+
+    /** Removes the oldest read, and those that continue it. */
+    private synchronized List<Read> takeReads(Volume volume, StoredReplica replica) {
+        ReplicaQueue queue = queues.remove(replica);
+        if (queue == null || queue.reads.isEmpty()) {
+            return List.of();
+        }
+        int limitBytes = !volume.getScheduler().hasSlowSlices()
+                ? 0
+                : volume.isReceivingPackets() ? MAX_MERGED_BYTES_BESIDE_WRITES : MAX_MERGED_BYTES;
+        List<Read> reads = new ArrayList<>();
+        for (Read read = queue.reads.getFirst(); read != null; ) {
+            queue.reads.remove(read);
+            reads.add(read);
+            read = findRead(queue, read.getEndOffset(), reads.getFirst().offset() + limitBytes);
+        }
+        if (!queue.reads.isEmpty()) {
+            queue.lastProgressNanos = reads.getFirst().loop().getNanoTime();
+            queues.put(replica, queue);
+            scheduleTask(volume, replica);
+        }
+        return reads;
+    }
+
+    private static @Nullable Read findRead(ReplicaQueue queue, long offset, long maxEndOffset) {
+        return queue.reads.stream()
+                .filter(read -> read.offset() == offset && read.getEndOffset() <= maxEndOffset)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The first read always gets an answer. Any other that the result does not reach is queued again. Blocks. */
+    private void serveReads(Volume volume, StoredReplica replica) {
+        List<Read> reads = takeReads(volume, replica);
+        if (reads.isEmpty()) {
+            return;
+        }
+        Read first = reads.getFirst();
+        ByteBuf packets;
+        try {
+            packets = replica.readPackets(first.offset(), (int) (reads.getLast().getEndOffset() - first.offset()));
+        } catch (IOException e) {
+            first.loop().execute(() -> first.result().completeExceptionally(e));
+            reads.subList(1, reads.size()).forEach(read -> queueRead(volume, replica, read));
+            return;
+        }
+        if (reads.size() == 1) {
+            first.completeWith(packets);
+            return;
+        }
+        for (Read read : reads) {
+            ByteBuf part = copyPackets(packets, read);
+            if (part == null) {
+                queueRead(volume, replica, read);
+            } else {
+                read.completeWith(part);
+            }
+        }
+        packets.release();
+    }
+
+    /** Returns the packets for {@code read}, or null. A slice would let one slow reader retain the whole buffer. */
+    private static @Nullable ByteBuf copyPackets(ByteBuf packets, Read read) {
+        int startIndex = packets.readerIndex();
+        while (startIndex < packets.writerIndex() && Packets.getEndOffset(packets, startIndex) <= read.offset()) {
+            startIndex += Packets.getPacketLength(packets, startIndex);
+        }
+        int endIndex = startIndex;
+        while (endIndex < packets.writerIndex()
+                && Packets.getStartOffset(packets, endIndex) < read.getEndOffset()
+                && endIndex + Packets.getPacketLength(packets, endIndex) - startIndex
+                        <= Protocols.MAX_MESSAGE_PAYLOAD_BYTES) {
+            endIndex += Packets.getPacketLength(packets, endIndex);
+        }
+        return endIndex == startIndex ? null : packets.copy(startIndex, endIndex - startIndex);
+    }
+
+    private static LeaseFsException createRefusal(Volume volume) {
+        return LeaseFsException.create(ErrorCode.READ_REFUSED, "disk %s is slow or busy", volume.getName());
+    }
+}
