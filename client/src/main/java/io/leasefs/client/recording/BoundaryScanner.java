@@ -31,6 +31,8 @@ public final class BoundaryScanner {
                     + "|\\xA3SIZE[\\x81-\\x88]..[\\x00-\\x07\\x80-\\x87]|\\xA0SIZE\\xA1SIZE[\\x81-\\x88]")
             .replace("SIZE", "([\\x80-\\xFE]|[\\x40-\\x7F].|[\\x20-\\x3F]..|\\x10...|\\x01\\x00{4}...)"));
 
+    private static final Pattern STREAM_START = Pattern.compile("(?s)\\x00...ftyp|\\x1A\\x45\\xDF\\xA3");
+
     private final ByteBuffer signature = ByteBuffer.allocate(SIGNATURE_BYTES);
     private final ScanResults results;
     private Pattern matroskaSignature = MATROSKA_SIGNATURE;
@@ -83,6 +85,17 @@ public final class BoundaryScanner {
         offset = boundary;
         results.addBoundary(boundary);
         parser.resumeAtBoundary(boundary);
+    }
+
+    /**
+     * Returns whether {@code bytes} can be the next bytes of the stream, rather than the start of another one. Only a
+     * scanner with a listener compares the continuity counters of MPEG-TS.
+     */
+    public boolean isContinuedBy(ByteBuffer bytes) {
+        String prefix = ISO_8859_1
+                .decode(bytes.slice(bytes.position(), Math.min(bytes.remaining(), SIGNATURE_BYTES)))
+                .toString();
+        return !STREAM_START.matcher(prefix).lookingAt() && (parser == null || parser.isContinuedBy(bytes.slice()));
     }
 
     /** Returns the last boundary among the scanned bytes, or 0. It never decreases. */

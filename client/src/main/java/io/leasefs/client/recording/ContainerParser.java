@@ -12,6 +12,10 @@ interface ContainerParser {
 
     ContainerFormat getFormat();
 
+    default boolean isContinuedBy(ByteBuffer bytes) {
+        return true;
+    }
+
     /** Returns the lowest offset that can still become a boundary, or any offset past the parsed bytes. */
     default long getSettledOffset() {
         return Long.MAX_VALUE;

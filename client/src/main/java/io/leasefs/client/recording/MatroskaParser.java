@@ -2,6 +2,7 @@ package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Set;
 
 /**
@@ -22,6 +23,7 @@ final class MatroskaParser extends ElementParser {
     private static final int BLOCK_GROUP = 0xA0;
     private static final int BLOCK = 0xA1;
     private static final int REFERENCE_BLOCK = 0xFB;
+    private static final int CHECKSUM = 0xBF;
     private static final int VOID = 0xEC;
     private static final int CUES = 0x1C53BB6B;
     private static final int ATTACHMENTS = 0x1941A469;
@@ -48,13 +50,15 @@ final class MatroskaParser extends ElementParser {
     private int elementId;
     private int headerBytes;
     private long elementOffset;
-    private long streamStartOffset;
     private long videoTrackNumber;
     private long clusterOffset = -1;
 
     /** 0 if the cluster does not declare its size, or has ended. */
     private long clusterEndOffset;
 
+    private int sizedClusterHeaderBytes;
+    private long checksumOffset;
+    private boolean hasVideoBlock;
     private int awaitedBlockCount;
     private boolean isFirstVideoBlockPending;
     private long groupOffset;
@@ -71,6 +75,8 @@ final class MatroskaParser extends ElementParser {
         super.resumeAtBoundary(boundary);
         leaveCluster();
         clusterOffset = Math.max(clusterOffset, 0);
+        hasVideoBlock = true;
+        awaitedBlockCount = 0;
     }
 
     @Override
@@ -99,11 +105,15 @@ final class MatroskaParser extends ElementParser {
         long bodyBytes = readVarint(header, idBytes);
         boolean isSizeUsable = bodyBytes != UNKNOWN_SIZE && bodyBytes <= MAX_UNCONFIRMED_BYTES;
         if (elementId == SEGMENT) {
+            if (bodyBytes != UNKNOWN_SIZE) {
+                removeSize(elementOffset, headerBytes);
+            }
             readBody(0, 0);
         } else if (elementId == CLUSTER) {
             leaveCluster();
             clusterOffset = elementOffset;
             clusterEndOffset = isSizeUsable ? getOffset() + bodyBytes : 0;
+            sizedClusterHeaderBytes = bodyBytes == UNKNOWN_SIZE ? 0 : headerBytes;
             isFirstVideoBlockPending = true;
             readBody(0, 0);
         } else if (elementId == BLOCK_GROUP && isSizeUsable) {
@@ -129,6 +139,7 @@ final class MatroskaParser extends ElementParser {
             case EBML -> startFile(element);
             case INFO, TRACKS -> addToFileHeader(element, body);
             case TIMESTAMP -> clusterTimestamp = element;
+            case CHECKSUM -> checksumOffset = checksumOffset > clusterOffset ? checksumOffset : elementOffset;
             case REFERENCE_BLOCK -> hasGroupReference = true;
             case BLOCK -> groupTrackNumber = hasBlockHeader(body) ? readVarint(body, 0) : 0;
             case SIMPLE_BLOCK -> {
@@ -150,6 +161,7 @@ final class MatroskaParser extends ElementParser {
                 ? ((endsGroup || elementId == SIMPLE_BLOCK) && awaitedBlockCount == 0) || followsClusters
                 : getOffset() == clusterEndOffset) {
             clusterEndOffset = 0;
+            sizedClusterHeaderBytes = 0;
             results.addBoundary(getOffset());
         }
     }
@@ -175,6 +187,7 @@ final class MatroskaParser extends ElementParser {
     private void leaveCluster() {
         clusterEndOffset = 0;
         groupEndOffset = 0;
+        sizedClusterHeaderBytes = 0;
         isFirstVideoBlockPending = false;
     }
 
@@ -183,7 +196,7 @@ final class MatroskaParser extends ElementParser {
             results.addStreamStart(elementOffset);
         }
         leaveCluster();
-        streamStartOffset = elementOffset;
+        hasVideoBlock = false;
         fileHeader = results.hasListener() ? ebmlHeader.concat(UNSIZED_SEGMENT) : ByteString.EMPTY;
         videoTrackNumber = 0;
         clusterOffset = -1;
@@ -230,17 +243,39 @@ final class MatroskaParser extends ElementParser {
             return;
         }
         awaitedBlockCount = 0;
-        // The first cluster follows the stream's own header, and not a boundary.
-        if (isKeyFrame && !fileHeader.isEmpty() && results.getBoundary() > streamStartOffset) {
+        // The first key frame follows the stream's own header.
+        if (isKeyFrame && !fileHeader.isEmpty() && hasVideoBlock) {
             if (isFirstVideoBlockPending && results.getBoundary() <= clusterOffset) {
                 results.addBoundary(clusterOffset);
                 results.addKeyFrame(clusterOffset, fileHeader);
             } else if (videoTrackNumber != 0 || clusterEndOffset == 0) {
+                allowSplitOfCluster();
+                results.addBoundary(blockOffset);
                 results.addKeyFrame(
                         blockOffset, fileHeader.concat(UNSIZED_CLUSTER).concat(clusterTimestamp));
             }
         }
         isFirstVideoBlockPending = false;
+        hasVideoBlock = true;
+    }
+
+    /** A file can end inside a cluster only if that declares neither a size nor a checksum. */
+    private void allowSplitOfCluster() {
+        if (sizedClusterHeaderBytes > 0) {
+            removeSize(clusterOffset, sizedClusterHeaderBytes);
+            if (checksumOffset == clusterOffset + sizedClusterHeaderBytes) {
+                results.replaceBytes(checksumOffset, ByteString.copyFrom(new byte[] {(byte) VOID}));
+            }
+            sizedClusterHeaderBytes = 0;
+        }
+    }
+
+    /** Sets all value bits of the size of an element whose id has four bytes. */
+    private void removeSize(long offset, int elementHeaderBytes) {
+        byte[] size = new byte[elementHeaderBytes - Integer.BYTES];
+        Arrays.fill(size, (byte) 0xFF);
+        size[0] = (byte) (0xFF >> (size.length - 1));
+        results.replaceBytes(offset + Integer.BYTES, ByteString.copyFrom(size));
     }
 
     private static boolean hasBlockHeader(ByteBuffer block) {

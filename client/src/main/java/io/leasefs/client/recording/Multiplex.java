@@ -76,7 +76,7 @@ final class Multiplex {
         if (!streams.isEmpty()) {
             streams.values().forEach(ElementaryStream::endFrame);
             openStreams.clear();
-            keyFrameFinder.discardFrame();
+            keyFrameFinder.endFrame();
         }
         candidates.clear();
     }

@@ -7,8 +7,8 @@ public interface SplitListener {
     void addEntryPoint(EntryPoint entryPoint);
 
     /**
-     * The scanned bytes at {@code offset} refer to absolute stream offsets. The {@code replacement} has the same size
-     * and meaning at any offset of any file.
+     * The scanned bytes at {@code offset} hold an offset or a size that a split would falsify. The {@code
+     * replacement} has the same size, and is right with and without a split.
      */
     void replaceBytes(long offset, ByteString replacement);
 }

@@ -1,11 +1,14 @@
 package io.leasefs.client.recording;
 
 import static io.leasefs.client.recording.PacketLayout.MAX_PREFIX_BYTES;
+import static io.leasefs.client.recording.TransportPacket.COUNTER_MASK;
 import static io.leasefs.client.recording.TransportPacket.HEADER_BYTES;
 import static io.leasefs.client.recording.TransportPacket.SYNC_BYTE;
 
 import io.leasefs.client.recording.PacketLayout.Match;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,9 @@ final class TransportStreamParser implements ContainerParser {
     /** Holds the bytes from {@code offset} on that are not yet a whole packet, or that can start the next packets. */
     private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES);
 
+    /** By PID, except that of null packets: one more than the last continuity counter, or 0. */
+    private final byte[] nextCounters;
+
     private @Nullable PacketLayout layout;
     private long offset;
     private long lastPacketEndOffset;
@@ -40,6 +46,7 @@ final class TransportStreamParser implements ContainerParser {
     TransportStreamParser(ScanResults results) {
         this.results = results;
         this.multiplex = new Multiplex(results);
+        this.nextCounters = new byte[results.hasListener() ? TransportPacket.NULL_PID : 0];
     }
 
     @Override
@@ -76,12 +83,45 @@ final class TransportStreamParser implements ContainerParser {
         window.clear();
         offset = boundary;
         lastPacketEndOffset = boundary;
+        Arrays.fill(nextCounters, (byte) 0);
         multiplex.endAllFrames();
     }
 
     @Override
     public ContainerFormat getFormat() {
         return layout != null || isConfirmed || hasSignature ? ContainerFormat.MPEG_TS : ContainerFormat.UNSTRUCTURED;
+    }
+
+    @Override
+    public boolean isContinuedBy(ByteBuffer bytes) {
+        if (layout == null) {
+            return true;
+        }
+        var comparedPids = new HashSet<Integer>();
+        int firstIndex = Math.floorMod(layout.prefixBytes - window.position(), layout.totalBytes);
+        for (int index = firstIndex; index + HEADER_BYTES < bytes.limit(); index += layout.totalBytes) {
+            var packet = new TransportPacket(bytes, index);
+            if (bytes.get(index) != SYNC_BYTE) {
+                return false;
+            }
+            // The partial packet in the window has not been counted, so then the position of the sync bytes decides.
+            int expectedCounter = window.position() == 0 ? getExpectedCounter(packet) : -1;
+            if (expectedCounter >= 0
+                    && comparedPids.add(packet.getPid())
+                    && packet.getContinuityCounter() != (expectedCounter & COUNTER_MASK)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns -1 if the counter is unknown, or if it does not advance in such a packet. */
+    private int getExpectedCounter(TransportPacket packet) {
+        return packet.getPid() < nextCounters.length
+                        && packet.getPayloadBytes() > 0
+                        && nextCounters[packet.getPid()] > 0
+                ? nextCounters[packet.getPid()]
+                : -1;
     }
 
     @Override
@@ -104,6 +144,9 @@ final class TransportStreamParser implements ContainerParser {
                 return;
             }
             multiplex.addPacket(packet, layout, offset);
+            if (packet.getPid() < nextCounters.length && packet.getPayloadBytes() > 0) {
+                nextCounters[packet.getPid()] = (byte) (packet.getContinuityCounter() + 1);
+            }
             bytes.position(bytes.position() + layout.totalBytes);
             offset += layout.totalBytes;
             lastPacketEndOffset = offset;

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,20 @@ class EncodedClipTest {
     }
 
     @Test
+    void splitsMatroskaAtKeyFramesInsideClusters() throws Exception {
+        // ffmpeg starts no cluster at a key frame while the current one is small.
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -s 32x32 -g 5 -an" + MATROSKA);
+        stream.scanInPieces(clip, 11);
+
+        var frames = new ArrayList<String>();
+        for (byte[] file : stream.splitAtEntryPoints()) {
+            frames.addAll(decodeFrames(file));
+        }
+        assertThat(stream.entryPoints).hasSize(14);
+        assertThat(frames).isEqualTo(decodeFrames(clip));
+    }
+
+    @Test
     void repeatsParameterSetsThatOnlyFirstKeyFrameHas() throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
         List<String> allFrames = decodeFrames(clip);
@@ -214,7 +229,14 @@ class EncodedClipTest {
     }
 
     private void assertCutsAndSplitsDecode(List<String> allFrames, byte[] clip) throws Exception {
-        List<Long> boundaries = stream.boundaries;
+        // A listener gets replacements that add boundaries, and these cuts are of the original bytes.
+        var scanner = new BoundaryScanner();
+        var boundarySet = new TreeSet<Long>();
+        for (int index = 0; index < clip.length; index += 11) {
+            scanner.scanBytes(ByteBuffer.wrap(clip, index, Math.min(11, clip.length - index)));
+            boundarySet.add(scanner.getBoundary());
+        }
+        List<Long> boundaries = List.copyOf(boundarySet.tailSet(1L));
         for (int index = 0; index < boundaries.size(); index += Math.ceilDiv(boundaries.size(), CUT_COUNT)) {
             List<String> frames =
                     decodeFrames(Arrays.copyOf(clip, boundaries.get(index).intValue()));
