@@ -52,11 +52,14 @@ public final class LeaseFsInputStream extends InputStream {
                     && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
                 return -1;
             }
-            CompletableFuture<?> block = loopAssignment.runRead(() -> cursor.requestBytes(target.remaining()));
-            if (!block.isDone() || block.isCompletedExceptionally()) {
-                waitForBlock(block.copy());
+            int byteCount = 0;
+            while (byteCount == 0) {
+                CompletableFuture<?> block = loopAssignment.runRead(() -> cursor.requestBytes(target.remaining()));
+                if (!block.isDone() || block.isCompletedExceptionally()) {
+                    waitForBlock(block.copy());
+                }
+                byteCount = cursor.copyBytes(target);
             }
-            int byteCount = cursor.copyBytes(target);
             position = cursor.getPosition();
             return byteCount;
         } finally {

@@ -1,56 +1,52 @@
 package io.leasefs.simulator;
 
 import io.leasefs.client.simulation.SimulatedCluster;
-import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
-import io.leasefs.protocol.wire.FenceResult;
-import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedLogGroup;
 import io.leasefs.testkit.servers.SimulatedLogMember;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 
 /**
- * Limits the faults that destroy synced data to what P1 allows: at most two chunk servers are damaged in a run, and
- * never a majority of the metadata servers. Other faults are unlimited.
- *
- * <p>A recovery may keep unacknowledged bytes that only two servers hold. P1 does not cover the loss of both, so two
- * servers may be damaged only while a third holds the longest fenced replica of every chunk.
+ * Limits the faults that destroy synced data to what P1 allows: any two chunk servers at any moment, or one different
+ * packet on each of three, and never a majority of the metadata servers. Other faults are unlimited, offline disks included.
  */
 final class FaultBudget {
     private final SimulatedLogGroup logGroup;
-    private final Set<SimulatedHost> damagedHosts = new HashSet<>();
-    private final Map<ChunkId, Map<SimulatedHost, Long>> fencedEndOffsets = new HashMap<>();
+    private final Set<SimulatedChunkServer> damagedServers = new HashSet<>();
+    private final Set<SimulatedChunkServer> serversWithOutage = new HashSet<>();
 
     FaultBudget(SimulatedCluster cluster) {
         logGroup = cluster.getLogGroup();
-        cluster.getNetwork().observeSends(envelope -> {
-            if (envelope.message() instanceof ReportMessage message) {
-                message.getFenceResults().getResultsList().forEach(result -> recordFence(envelope.source(), result));
-            }
-        });
     }
 
     /** Returns whether {@code server} may be damaged now, and if so counts it as damaged. */
     boolean tryDamageServer(SimulatedChunkServer server) {
-        var hosts = new HashSet<>(damagedHosts);
-        hosts.add(server.getHost());
-        boolean isAllowed = hosts.size() == 1
-                || (hosts.size() < Protocols.REPLICA_COUNT
-                        && fencedEndOffsets.values().stream().allMatch(offsets -> hasLongestOutside(offsets, hosts)));
-        if (isAllowed) {
-            damagedHosts.add(server.getHost());
+        int damagedCount = damagedServers.size() + (damagedServers.contains(server) ? 0 : 1);
+        if (damagedCount < Protocols.REPLICA_COUNT) {
+            damagedServers.add(server);
         }
-        return isAllowed;
+        return damagedCount < Protocols.REPLICA_COUNT;
     }
 
-    boolean isDamaged(SimulatedChunkServer server) {
-        return damagedHosts.contains(server.getHost());
+    /** Returns whether each of {@code servers} may lose a different packet now. That spends the whole budget. */
+    boolean tryDamagePackets(List<SimulatedChunkServer> servers) {
+        return damagedServers.isEmpty() && damagedServers.addAll(servers);
+    }
+
+    void recordDiskOutage(SimulatedChunkServer server) {
+        serversWithOutage.add(server);
+    }
+
+    int countDamagedServers() {
+        return damagedServers.size();
+    }
+
+    /** Returns whether {@code server} may report a replica as missing or corrupt without a defect. */
+    boolean mayLackReplicas(SimulatedChunkServer server) {
+        return damagedServers.contains(server) || serversWithOutage.contains(server);
     }
 
     /** Returns whether a majority holds every committed entry without {@code member}. */
@@ -59,19 +55,5 @@ final class FaultBudget {
                 .filter(other -> !other.equals(member) && other.getStoredIndex() == logGroup.getCommitIndex())
                 .count();
         return currentCount > logGroup.getMembers().size() / 2;
-    }
-
-    private void recordFence(SimulatedHost host, FenceResult result) {
-        if (result.getDurable().getEndOffset() > result.getDurable().getStartOffset()) {
-            fencedEndOffsets
-                    .computeIfAbsent(new ChunkId(result.getFileId(), result.getChunkIndex()), _ -> new HashMap<>())
-                    .put(host, result.getDurable().getEndOffset());
-        }
-    }
-
-    private static boolean hasLongestOutside(Map<SimulatedHost, Long> endOffsets, Set<SimulatedHost> hosts) {
-        long maxEndOffset = Collections.max(endOffsets.values());
-        return endOffsets.entrySet().stream()
-                .anyMatch(entry -> entry.getValue() == maxEndOffset && !hosts.contains(entry.getKey()));
     }
 }

@@ -1,6 +1,7 @@
 package io.leasefs.simulator;
 
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
@@ -84,6 +85,23 @@ final class FaultInjector {
         statistics.countEvent("fault " + FaultKind.DISK_REMOVAL);
     }
 
+    void injectDiskOutage(SimulatedChunkServer server, SimulatedDisk disk, Duration duration) {
+        scheduleRepair(startDiskOutage(server, disk), duration);
+        statistics.countEvent("fault " + FaultKind.DISK_OUTAGE);
+    }
+
+    /** Crashes the client that holds the lease of a file, if there is one, for up to 2 s. */
+    void crashWriter(long fileId) {
+        FileInode file = cluster.getCommittedState().getNamespace().findLiveFile(fileId);
+        if (file != null) {
+            cluster.findLeaseHolder(file)
+                    .ifPresent(writer -> injectFault(
+                            FaultKind.CRASH,
+                            writer,
+                            Duration.ofMillis(scheduler.getRandom().nextInt(5, 2_000))));
+        }
+    }
+
     /** Destroys a chunk server, if three others remain. */
     void destroyServer(SimulatedChunkServer server) {
         if (cluster.getChunkServers().size() > Protocols.REPLICA_COUNT && budget.tryDamageServer(server)) {
@@ -98,6 +116,9 @@ final class FaultInjector {
         pendingRepairs.values().forEach(Runnable::run);
         cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        if (budget.countDamagedServers() > 0) {
+            operator.acceptUnprovenEnds(() -> statistics.countEvent("accepted unproven ends"));
+        }
     }
 
     private void countDiskOperation(SimulatedChunkServer server) {
@@ -159,6 +180,13 @@ final class FaultInjector {
             }
             case DECOMMISSION -> operator.decommissionServer(node);
             case REBALANCE -> operator.startRebalancing();
+            case DISK_OUTAGE -> {
+                var server = (SimulatedChunkServer) node;
+                if (scheduler.drawChance(0.5)) {
+                    injectFault(FaultKind.CRASH, server, drawFraction(duration));
+                }
+                yield startDiskOutage(server, scheduler.drawElement(server.getDisks()));
+            }
             case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
             case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
                 var server = (SimulatedChunkServer) node;
@@ -177,6 +205,18 @@ final class FaultInjector {
         }
         disk.setFull(true);
         return () -> disk.setFull(false);
+    }
+
+    private Runnable startDiskOutage(SimulatedChunkServer server, SimulatedDisk disk) {
+        budget.recordDiskOutage(server);
+        disk.setFailed(true);
+        return () -> {
+            disk.setFailed(false);
+            if (scheduler.drawChance(0.3)) {
+                server.crashProcess();
+            }
+            server.startProcess();
+        };
     }
 
     private Runnable damageDisk(FaultKind kind, SimulatedChunkServer server, SimulatedDisk disk) {

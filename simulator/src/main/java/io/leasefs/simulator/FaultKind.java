@@ -22,6 +22,8 @@ enum FaultKind {
     FAILED_SYNC(SimulatedChunkServer.class),
     BIT_ROT(SimulatedChunkServer.class),
     DISK_FAILURE(SimulatedChunkServer.class),
+    /** Takes a disk offline, with or without a restart of its server, and returns it intact. */
+    DISK_OUTAGE(SimulatedChunkServer.class),
     /** Empties a data directory under a running server. */
     DISK_REMOVAL(SimulatedChunkServer.class),
     DISK_WIPE(SimulatedChunkServer.class),

@@ -15,12 +15,13 @@ import java.util.List;
 
 /**
  * Decides when which fault hits which node. A fault is aimed at a random time, at a {@link FaultTrigger}, at the
- * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences}
- * or {@link ControlPlaneFaultSequences}.
+ * next disk operation of a server, or at the writer and all members of one pipeline together. Some runs add {@link FaultSequences},
+ * {@link RecoveryFaultSequences} or {@link ControlPlaneFaultSequences}.
  */
 final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
+    private final FaultBudget budget;
     private final FaultInjector injector;
     private final FaultSequences sequences;
     private final List<FaultKind> kinds;
@@ -33,6 +34,7 @@ final class FaultSchedule {
 
     FaultSchedule(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
         this.cluster = cluster;
+        this.budget = budget;
         scheduler = cluster.getScheduler();
         injector = new FaultInjector(cluster, budget, statistics);
         sequences = new FaultSequences(cluster, injector);
@@ -65,6 +67,9 @@ final class FaultSchedule {
         }
         if (usesSequences) {
             sequences.dropEmptyFlushes();
+        }
+        if (scheduler.drawChance(0.3)) {
+            new RecoveryFaultSequences(cluster, injector, budget).startSequences();
         }
         new ControlPlaneFaultSequences(cluster, injector).startSequences(!canSilenceClients());
         scheduleNextFault();

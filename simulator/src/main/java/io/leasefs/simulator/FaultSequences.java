@@ -81,7 +81,7 @@ final class FaultSequences {
         SimulatedChunkServer oldMember = members.remove(scheduler.getRandom().nextInt(members.size()));
         injector.takeSnapshot(oldMember);
         injector.scheduleWhileActive(scheduler.drawLogUniform(10_000_000, 1_000_000_000), () -> {
-            crashWriter(file.id());
+            injector.crashWriter(file.id());
             injector.injectFault(FaultKind.DISK_ROLLBACK, oldMember, drawMillis(5, 500));
             for (SimulatedChunkServer member : members) {
                 FaultKind kind = scheduler.drawElement(List.of(FaultKind.CRASH, FaultKind.POWER_LOSS, FaultKind.PAUSE));
@@ -173,17 +173,9 @@ final class FaultSequences {
                 && envelope.getStreamKey(response.getStreamId()).equals(create.retryStream)) {
             create.retryStream = null;
             injector.scheduleWhileActive(scheduler.drawLogUniform(20_000_000, 200_000_000), () -> {
-                crashWriter(create.chunkId.fileId());
+                injector.crashWriter(create.chunkId.fileId());
                 injector.injectDiskRemoval(create.server, disk, drawMillis(5_000, 20_000));
             });
-        }
-    }
-
-    private void crashWriter(long fileId) {
-        FileInode file = cluster.getCommittedState().getNamespace().findLiveFile(fileId);
-        if (file != null) {
-            cluster.findLeaseHolder(file)
-                    .ifPresent(writer -> injector.injectFault(FaultKind.CRASH, writer, drawMillis(5, 2_000)));
         }
     }
 

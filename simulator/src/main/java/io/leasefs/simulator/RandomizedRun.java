@@ -67,11 +67,11 @@ public final class RandomizedRun {
         scheduler.writeTrace("%s", cluster.getOptions());
         drawTiming(cluster);
         countProtocolSteps(cluster);
-        var workload = new Workload(cluster, statistics);
         var budget = new FaultBudget(cluster);
+        var workload = new Workload(cluster, budget, statistics);
         var faults = new FaultSchedule(cluster, budget, statistics);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            new ReplicaDurabilityChecker(server, budget::isDamaged).startChecking(cluster.getNetwork());
+            new ReplicaDurabilityChecker(server, budget::mayLackReplicas).startChecking(cluster.getNetwork());
         }
         if (!faults.canSilenceClients()) {
             new LiveLeaseChecker(cluster).startChecking();

@@ -26,6 +26,7 @@ final class Workload {
     private static final List<String> NAMES = List.of("a", "b", "c");
 
     private final SimulatedCluster cluster;
+    private final FaultBudget budget;
     private final Scheduler scheduler;
     private final RunStatistics statistics;
     private final FileHistory files;
@@ -38,7 +39,8 @@ final class Workload {
     private boolean isSuspended;
     private boolean isStopping;
 
-    Workload(SimulatedCluster cluster, RunStatistics statistics) {
+    Workload(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
+        this.budget = budget;
         this.cluster = cluster;
         this.statistics = statistics;
         scheduler = cluster.getScheduler();
@@ -122,6 +124,13 @@ final class Workload {
     /** Returns how often an actor takes over, overwrites, renames or deletes what another one is recording. */
     double getInterferenceProbability() {
         return interferenceProbability;
+    }
+
+    /** A recovery may keep bytes that were never committed and that only two servers hold. P1 allows their loss. */
+    boolean mayHaveLostSuffix(long fileId) {
+        return budget.countDamagedServers() > 1
+                && files.getFile(fileId).getSegments().stream()
+                        .anyMatch(segment -> segment.finalLength > segment.committedLength);
     }
 
     boolean isFileOpen(String path) {

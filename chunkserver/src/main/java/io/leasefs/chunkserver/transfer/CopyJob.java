@@ -172,7 +172,7 @@ final class CopyJob implements ReadListener, AppendListener {
         ReadRequest.Builder request = ReadRequest.newBuilder()
                 .setFileId(command.getFileId())
                 .setChunkIndex(source.hasChunkIndex() ? source.getChunkIndex() : command.getChunkIndex())
-                .setPipelineId(command.getPipelineId())
+                .setPipelineId(command.getIsPrefix() ? 0 : command.getPipelineId())
                 .setVersion(source.getVersion())
                 .setGrant(copier.grants.signCopyGrant(command.getFileId()))
                 .setOffset(nextOffset)

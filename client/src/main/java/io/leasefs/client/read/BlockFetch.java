@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches one range below the visible length, extent by extent. A replica that fails is followed by the next at
  * once, and one that is late by a hedged read; the first intact response wins. When the replicas are exhausted, the
- * extent is located again, which also renews the grant, until the operation timeout. Confined to the group's loop.
+ * extent is located again, which also renews the grant, until the operation timeout. A block that already has bytes
+ * is returned short instead. Confined to the group's loop.
  */
 final class BlockFetch implements ClientLoop.Operation {
     /** How often every replica must fail its checksum before the damage is taken to be on disk, not in transit. */
@@ -37,6 +38,7 @@ final class BlockFetch implements ClientLoop.Operation {
     private final ReaderGroup group;
     private final EventLoop loop;
     private final AsyncReader reader;
+    private final long startOffset;
     private final long endOffset;
     private final CompletableFuture<Block> result;
     private final Block block;
@@ -53,6 +55,7 @@ final class BlockFetch implements ClientLoop.Operation {
         this.group = group;
         this.loop = group.getLoop().getEventLoop();
         this.reader = reader;
+        this.startOffset = startOffset;
         this.endOffset = endOffset;
         this.result = result;
         this.block = new Block(startOffset);
@@ -106,8 +109,12 @@ final class BlockFetch implements ClientLoop.Operation {
         endRound();
         if (block.getEndOffset() < endOffset) {
             locateNextExtent();
-            return;
+        } else {
+            completeBlock();
         }
+    }
+
+    private void completeBlock() {
         finishFetch();
         if (!result.complete(block)) {
             block.release();
@@ -259,6 +266,12 @@ final class BlockFetch implements ClientLoop.Operation {
         }
 
         private void relocateExtent() {
+            // The caller may need only the bytes that have arrived, and the next ones may be lost for good.
+            if (offset > startOffset) {
+                reader.getLayout().removeExtent(extent);
+                completeBlock();
+                return;
+            }
             // With fewer locations than replicas, an intact one may be on a server that has not reported yet.
             if (mismatchCount > 0
                     && mismatchCount == sources.size()

@@ -56,7 +56,8 @@ public final class ReadCursor implements AutoCloseable {
 
     /**
      * Requests {@code byteCount} bytes at the position, which must be below the visible length, and the read-ahead.
-     * Once the future completes, {@link #copyBytes} copies at least one byte. After a failure the call may be repeated.
+     * Once the future completes, {@link #copyBytes} copies at least one byte, unless a seek has passed the end of a
+     * short block. After that, or after a failure, the call may be repeated.
      */
     public CompletableFuture<?> requestBytes(int byteCount) {
         if (!blocks.isEmpty() && blocks.element().result.isCompletedExceptionally()) {
@@ -133,6 +134,12 @@ public final class ReadCursor implements AutoCloseable {
     private void dropConsumedBlocks() {
         while (!blocks.isEmpty() && blocks.element().endOffset <= position) {
             dropFirstBlock();
+        }
+        // The blocks after a short one are requested again.
+        if (!blocks.isEmpty()
+                && hasArrived(blocks.element())
+                && blocks.element().result.join().getEndOffset() <= position) {
+            close();
         }
     }
 

@@ -9,6 +9,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.CopyReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -117,6 +118,34 @@ final class CopyPlanner {
                 && scope.directory().hasSeveralDomains();
     }
 
+    /** Keeps three replicas of the prefix of a chunk whose other bytes no responsive server holds. */
+    private void copyPrefix(
+            ChunkId chunkId, SealedChunkState chunk, long endOffset, List<Source> sources, CopyAttempts attempts) {
+        List<TrackedReplica> replicas = scope.replicas().getReplicas(chunkId).trackedReplicas();
+        List<ServerState> holders = replicas.stream()
+                .filter(replica -> replica.stream().getServer().isInService()
+                        && replica.report().getDurable().getStartOffset() <= chunk.startOffset
+                        && replica.report().getDurable().getEndOffset() >= endOffset)
+                .map(replica -> replica.stream().getServer())
+                .toList();
+        // A silent holder of the whole chunk may return.
+        if (endOffset == chunk.startOffset
+                || holders.size() >= Protocols.REPLICA_COUNT
+                || !chunk.currentHolders.isEmpty()) {
+            return;
+        }
+        CopyReplica.Builder command = chunk.createCopyCommand(chunkId).toBuilder()
+                .setIsPrefix(true)
+                .setPipelineId(scope.loop().getRandom().nextLong() | 1);
+        command.getExtentBuilder().setEndOffset(endOffset);
+        List<ServerState> excludedServers =
+                replicas.stream().map(replica -> replica.stream().getServer()).toList();
+        copies.tryStartCopy(
+                new CopyRequest(command.build(), sources, List.of(), holders, excludedServers),
+                attempts,
+                _ -> onCopyEnd.run());
+    }
+
     private void startCopy(ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
         List<Source> currentSources = Stream.concat(chunk.currentHolders.stream(), chunk.drainingHolders.stream())
                 .filter(ReportStream::isResponsive)
@@ -131,7 +160,9 @@ final class CopyPlanner {
                         replica.stream().getServer(), replica.report().getChunkIndex(), replica.getVersion()))
                 .toList();
         boolean isRebuild = currentSources.isEmpty();
-        if (isRebuild && PartialReplicas.findCoveredEnd(partialReplicas, chunk.startOffset) < chunk.endOffset) {
+        long coveredEndOffset = PartialReplicas.findCoveredEnd(partialReplicas, chunk.startOffset);
+        if (isRebuild && coveredEndOffset < chunk.endOffset) {
+            copyPrefix(chunkId, chunk, coveredEndOffset, partialSources, attempts);
             return;
         }
         List<ServerState> excludedServers = new ArrayList<>();

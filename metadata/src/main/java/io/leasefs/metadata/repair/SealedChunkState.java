@@ -68,7 +68,12 @@ final class SealedChunkState {
                 if (state == ReplicaState.UNSEALED) {
                     unsealedReplicas.add(replica);
                 }
+                boolean isKnownShort = state == ReplicaState.UNSEALED
+                        && !replica.report().getHasWriterVersion()
+                        && replica.hasData()
+                        && !isCoveredBy(replica);
                 if (replica.getVersion() == version
+                        && !isKnownShort
                         && replica.stream().getServer().isMember()) {
                     expectedReplicas.add(replica);
                 }

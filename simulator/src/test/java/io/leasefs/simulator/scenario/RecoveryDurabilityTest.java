@@ -100,7 +100,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     }
 
     @Test
-    void prefixReplicaServesAcknowledgedBytesAfterBothHoldersOfTheSuffixAreLost() throws IOException {
+    void prefixIsReadableAndReplicatedAfterBothHoldersOfTheSuffixAreLost() throws IOException {
         Recording recording = startRecording(500_000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         pipeline.getLast().pauseProcess();
@@ -115,8 +115,11 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         pipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
         pipeline.getLast().startProcess();
         runForSeconds(5);
+        wipeAndRestart(pipeline.getLast());
 
         AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
+        assertThat(cluster.waitForResult(reader.read(499_999, ByteBuffer.allocate(1))))
+                .isOne();
         var buffer = ByteBuffer.allocate(500_000);
         assertThat(cluster.waitForResult(reader.read(0, buffer))).isEqualTo(500_000);
         recording.checkBytes(0, buffer.array());

@@ -90,7 +90,7 @@ class ReportRaceTest extends ScenarioFixture {
     }
 
     @Test
-    void neverServesOrCountsStaleReplicaThatReportsFirst() throws IOException {
+    void staleReplicaThatReportsFirstServesOnlyItsPrefixAndNeverCounts() throws IOException {
         Recording recording = startRecording(1000);
         SimulatedChunkServer staleServer = recording.getPipeline().getLast();
         MessageRule heldAppend = network.holdMessages(APPEND.and(matchDestination(staleServer)));
@@ -114,7 +114,10 @@ class ReportRaceTest extends ScenarioFixture {
         assertThat(staleServer.getReportedReplicas()).containsEntry(recording.getChunkId(0), ReplicaState.STALE);
         assertThat(listLocations(0)).isEmpty();
         AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
-        CompletableFuture<Integer> read = reader.read(0, ByteBuffer.allocate(1000));
+        var prefix = ByteBuffer.allocate(1000);
+        assertThat(cluster.waitForResult(reader.read(0, prefix))).isEqualTo(1000);
+        recording.checkBytes(0, prefix.array());
+        CompletableFuture<Integer> read = reader.read(1000, ByteBuffer.allocate(1000));
         runForSeconds(5);
         assertThat(read).isNotDone();
         assertThat(deletes).isEmpty();
