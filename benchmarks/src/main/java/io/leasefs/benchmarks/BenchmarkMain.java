@@ -35,6 +35,7 @@ public final class BenchmarkMain {
                 NamespaceCommand.class,
                 EditsCommand.class,
                 LeasesCommand.class,
+                AgingCommand.class,
                 ScaleCommand.FailoverCommand.class,
                 ScaleCommand.BackgroundCommand.class,
                 EmulateCommand.class,

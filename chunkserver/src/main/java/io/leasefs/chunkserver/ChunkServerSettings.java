@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param scrubBytesPerSecond the highest rate at which the scrubber reads
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
- * @param maxSegmentBytes the size at which a shared log starts its next file
+ * @param maxSegmentBytes the greatest size at which a shared log starts its next file
  * @param sliceReplicaCount the most replicas in one slice of a full report
  */
 public record ChunkServerSettings(
@@ -23,7 +23,7 @@ public record ChunkServerSettings(
         int sliceReplicaCount) {
 
     public static final ChunkServerSettings DEFAULT =
-            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 256 << 20, 16_384);
+            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 1 << 30, 16_384);
 
     public ChunkServerSettings {
         checkArgument(

@@ -206,6 +206,9 @@ final class MountedDisk implements Disk {
         @Override
         public void readBytes(ByteBuffer target, long position) throws IOException {
             checkOpen();
+            if (!file.isReadable(position, target.remaining())) {
+                throw new IOException("unreadable sector in " + path + " on disk " + getName());
+            }
             file.readBytes(target, position);
         }
 

@@ -174,6 +174,12 @@ public final class SimulatedDisk {
         getFile(path).flipBit(position, scheduler.getRandom().nextInt(8));
     }
 
+    /** Fails every read of the 512-byte sector that contains {@code position}, until it is written again. */
+    public void makeSectorUnreadable(String path, int position) {
+        scheduler.writeTrace("FAULT unreadable sector on disk %s in %s at %d", name, path, position);
+        getFile(path).makeSectorUnreadable(position);
+    }
+
     /** Calls {@code observer} before each change. If it ends the process, the change does not happen. */
     public void observeOperations(Consumer<Operation> observer) {
         operationObserver = operationObserver.andThen(observer);

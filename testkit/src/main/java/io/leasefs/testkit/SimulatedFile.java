@@ -3,6 +3,7 @@ package io.leasefs.testkit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -13,6 +14,7 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
     private record DirtyRange(int start, int end) {}
 
     private final List<DirtyRange> dirtyRanges = new ArrayList<>();
+    private final BitSet unreadableSectors = new BitSet();
     private byte[] cachedBytes = {};
     private int cachedSize;
     private byte[] durableBytes = {};
@@ -31,6 +33,7 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
     void writeBytes(int position, ByteBuffer source, int length) {
         cachedBytes = ensureCapacity(cachedBytes, position + length);
         source.get(cachedBytes, position, length);
+        unreadableSectors.clear(position / SECTOR_BYTES, Math.ceilDiv(position + length, SECTOR_BYTES));
         cachedSize = Math.max(cachedSize, position + length);
         dirtyRanges.add(new DirtyRange(position, position + length));
     }
@@ -71,6 +74,16 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
                     });
         }
         dropCache();
+    }
+
+    void makeSectorUnreadable(int position) {
+        unreadableSectors.set(position / SECTOR_BYTES);
+    }
+
+    boolean isReadable(long position, int lengthBytes) {
+        long endPosition = Math.min(position + lengthBytes, cachedSize);
+        int sector = position < endPosition ? unreadableSectors.nextSetBit((int) position / SECTOR_BYTES) : -1;
+        return sector < 0 || (long) sector * SECTOR_BYTES >= endPosition;
     }
 
     void flipBit(int position, int bitIndex) {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.file.FileReplicaStore;
@@ -34,7 +35,7 @@ public record ReplicaStores(EventLoop loop, ByteBufAllocator allocator, int maxO
     /** Returns the store that the disk was formatted with, not yet loaded. */
     public CompletableFuture<ReplicaStore> openStore(AttachedDisk disk) {
         return DiskTasks.submitTask(disk.writeExecutor(), loop, () -> switch (findStoreType(disk.disk())) {
-            case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes);
+            case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes, CompactionMode.LAZY);
             case FILE -> new FileReplicaStore(loop, allocator, disk, maxOpenFiles);
             case null -> throw new IOException("disk " + disk.disk().getName() + " has no replica store");
         });

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.DiskScheduler;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.RevocableDisk;
 import io.leasefs.chunkserver.disk.WriteMonitor;
+import io.leasefs.chunkserver.store.DiskReserve;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -44,8 +45,6 @@ public final class Volume {
     /** Twice the flush interval of a recording. */
     private static final long PACKET_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private static final long MAX_RESERVE_BYTES = 1L << 30;
-    private static final int RESERVE_DIVISOR = 20;
     private static final int EARLY_CHECK_DIVISOR = 16;
 
     private record Space(long capacityBytes, long freeBytes) {}
@@ -185,9 +184,9 @@ public final class Volume {
         return isFailed;
     }
 
-    /** Returns the space that packets may use. The rest is the reserve, which is for indexes and directory entries. */
+    /** Returns the space that packets may use. The rest is the {@link DiskReserve}. */
     public long getAvailableBytes() {
-        long reserveBytes = Math.min(space.capacityBytes() / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
+        long reserveBytes = DiskReserve.computeReserveBytes(space.capacityBytes());
         return Math.max(0, space.freeBytes() - chargedBytes - reserveBytes);
     }
 

@@ -150,7 +150,11 @@ public final class StoreFixture implements AppendListener {
     }
 
     public long sumSegmentBytes() {
-        return listSegments().stream().mapToLong(Map.Entry::getValue).sum();
+        return simulatedDisk.listFileSizes().entrySet().stream()
+                .filter(file ->
+                        file.getKey().endsWith(".segment") || file.getKey().endsWith(".replica"))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     public List<Map.Entry<String, Integer>> listSegments() {

@@ -80,9 +80,12 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 .toList();
     }
 
-    /** Returns whether {@code path} is a replica file, a log segment, or one of the two copies of a log's checkpoint. */
+    /** Returns whether {@code path} is a replica file, a log segment, a dedicated file, or one of the two copies of a log's checkpoint. */
     public static boolean isReplicaStorage(String path) {
-        return path.startsWith(REPLICA_DIRECTORY) || path.endsWith(".segment") || path.endsWith("checkpoint.0");
+        return path.startsWith(REPLICA_DIRECTORY)
+                || path.endsWith(".segment")
+                || path.endsWith(".replica")
+                || path.endsWith("checkpoint.0");
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import com.google.common.primitives.Ints;
+import io.leasefs.protocol.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A position in the log: a segment number in the high 32 bits and a byte position in the low 32 bits. */
@@ -9,6 +10,9 @@ final class Addresses {
 
     /** The address of packet bytes whose append record was lost. No file has its segment number. */
     static final long LOST_ADDRESS = createAddress(-1, 0);
+
+    /** In the addresses of a replica, this segment number means its {@linkplain DedicatedFiles dedicated file}. */
+    static final int DEDICATED_SEGMENT = 0;
 
     private static final String SEGMENT_SUFFIX = ".segment";
 
@@ -26,8 +30,19 @@ final class Addresses {
         return Integer.toUnsignedLong((int) address);
     }
 
+    /** Rounds an address, a position or a length up to a multiple of the block size. */
+    static long alignToBlock(long value) {
+        return Math.ceilDiv(value, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
+    }
+
     static String getSegmentPath(int segment) {
         return DIRECTORY + "/" + segment + SEGMENT_SUFFIX;
+    }
+
+    /** Returns the file that holds {@code address} of the replica with {@code serialNumber}. */
+    static String getFilePath(long address, long serialNumber) {
+        int segment = getSegment(address);
+        return segment == DEDICATED_SEGMENT ? DedicatedFiles.getPath(serialNumber) : getSegmentPath(segment);
     }
 
     /** Returns the number in a segment's file name, or null for any other name. */

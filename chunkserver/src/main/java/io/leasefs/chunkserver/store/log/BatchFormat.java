@@ -41,7 +41,7 @@ record BatchFormat(long salt) {
 
         /** Returns the address of the next batch in the same segment. */
         long getEndAddress() {
-            return Math.ceilDiv(payloadAddress + payloadBytes, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
+            return Addresses.alignToBlock(payloadAddress + payloadBytes);
         }
     }
 

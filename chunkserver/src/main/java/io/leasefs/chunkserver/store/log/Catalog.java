@@ -1,12 +1,20 @@
 package io.leasefs.chunkserver.store.log;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.leasefs.chunkserver.store.CompactSortedMap;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.wire.AppendRecord;
 import io.leasefs.chunkserver.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +22,66 @@ import org.jspecify.annotations.Nullable;
  * same code. Only the store's loop changes the catalog; any thread may call {@link #findEntry}.
  */
 final class Catalog {
-    private final ConcurrentHashMap<Long, CatalogEntry> entries = new ConcurrentHashMap<>();
+    private final ConcurrentHashMap<Long, Unsealed> unsealedEntries = new ConcurrentHashMap<>();
+    private final CompactSortedMap<Long, SealedLogReplica> sealedReplicas =
+            new CompactSortedMap<>(SealedLogReplica::getSerialNumber);
     private final SegmentTable segments = new SegmentTable();
+    private final LogReplicaStore store;
+
+    /** Null until the first checkpoint begins. */
+    private @Nullable LongSet changedSerialNumbers;
+
+    private LongConsumer sealListener = _ -> {};
+    private Consumer<CatalogEntry> deletionListener = _ -> {};
     private long lastSerialNumber;
 
-    @Nullable
-    CatalogEntry findEntry(long serialNumber) {
-        return entries.get(serialNumber);
+    Catalog(LogReplicaStore store) {
+        this.store = store;
     }
 
-    List<CatalogEntry> listEntries() {
-        return List.copyOf(entries.values());
+    /** {@code listener} receives the serial number of each replica that is sealed, or moved after that. */
+    void setSealListener(LongConsumer listener) {
+        sealListener = listener;
+    }
+
+    /** {@code listener} receives the last entry of each replica whose deletion is durable. */
+    void setDeletionListener(Consumer<CatalogEntry> listener) {
+        deletionListener = listener;
+    }
+
+    /** A seal adds the sealed replica before it removes the unsealed entry, so one is found. */
+    @Nullable
+    CatalogEntry findEntry(long serialNumber) {
+        Unsealed unsealed = unsealedEntries.get(serialNumber);
+        if (unsealed != null) {
+            return unsealed;
+        }
+        SealedLogReplica replica = sealedReplicas.findValue(serialNumber);
+        return replica == null ? null : replica.createEntry();
+    }
+
+    SealedLogReplica getSealedReplica(long serialNumber) {
+        return requireNonNull(sealedReplicas.findValue(serialNumber));
+    }
+
+    List<Unsealed> listUnsealedEntries() {
+        return List.copyOf(unsealedEntries.values());
+    }
+
+    /** Returns up to {@code limit} replicas in the order of their serial numbers, after {@code previousSerialNumber} unless it is null. */
+    List<SealedLogReplica> listSealedReplicas(@Nullable Long previousSerialNumber, int limit) {
+        return sealedReplicas.listValues(previousSerialNumber, limit);
+    }
+
+    List<SealedLogReplica> listSealedReplicas() {
+        return listSealedReplicas(null, Integer.MAX_VALUE);
+    }
+
+    /** Returns the replicas that were created, changed or removed since the last call. */
+    LongSet takeChangedSerialNumbers() {
+        LongSet serialNumbers = requireNonNullElseGet(changedSerialNumbers, LongSet::of);
+        changedSerialNumbers = new LongOpenHashSet();
+        return serialNumbers;
     }
 
     SegmentTable getSegments() {
@@ -60,12 +117,12 @@ final class Catalog {
     void applyRecord(LogRecord record) {
         long serialNumber = record.getSerialNumber();
         raiseSerialNumber(serialNumber);
-        CatalogEntry entry = entries.get(serialNumber);
+        CatalogEntry entry = findEntry(serialNumber);
         switch (record.getChangeCase()) {
             case HEADER -> {
                 if (!(entry instanceof Sealed)) {
                     ExtentMap extents = entry instanceof Unsealed unsealed ? unsealed.extents() : ExtentMap.EMPTY;
-                    entries.put(serialNumber, new Unsealed(serialNumber, record.getHeader(), extents));
+                    storeEntry(new Unsealed(serialNumber, record.getHeader(), extents));
                 }
             }
             case EXTENTS -> putEntry(new Unsealed(serialNumber, null, ExtentMap.decodeExtents(record.getExtents())));
@@ -73,6 +130,7 @@ final class Catalog {
                 if (entry != null) {
                     putEntry(new Sealed(
                             serialNumber, record.getSeal(), entry instanceof Sealed sealed && sealed.isCorrupt()));
+                    sealListener.accept(serialNumber);
                 }
             }
             case MOVE -> {
@@ -83,10 +141,15 @@ final class Catalog {
             }
             case IS_CORRUPT -> {
                 if (entry instanceof Sealed sealed) {
-                    entries.put(serialNumber, new Sealed(serialNumber, sealed.seal(), true));
+                    storeEntry(new Sealed(serialNumber, sealed.seal(), true));
                 }
             }
-            case IS_DELETED -> removeEntry(serialNumber);
+            case IS_DELETED -> {
+                if (entry != null) {
+                    removeEntry(serialNumber);
+                    deletionListener.accept(entry);
+                }
+            }
             case APPEND, CHANGE_NOT_SET -> throw new IllegalArgumentException("unexpected " + record.getChangeCase());
         }
     }
@@ -94,11 +157,42 @@ final class Catalog {
     /** Stores {@code entry}, and moves the references of any previous entry to its bytes. */
     void putEntry(CatalogEntry entry) {
         segments.addFootprint(entry.computeFootprint(), 1);
-        releaseEntry(entries.put(entry.serialNumber(), entry));
+        releaseEntry(findEntry(entry.serialNumber()));
+        storeEntry(entry);
     }
 
     void removeEntry(long serialNumber) {
-        releaseEntry(entries.remove(serialNumber));
+        releaseEntry(findEntry(serialNumber));
+        unsealedEntries.remove(serialNumber);
+        sealedReplicas.removeValue(serialNumber);
+        recordChange(serialNumber);
+    }
+
+    private void storeEntry(CatalogEntry entry) {
+        long serialNumber = entry.serialNumber();
+        switch (entry) {
+            case Unsealed unsealed -> {
+                if (unsealedEntries.put(serialNumber, unsealed) == null) {
+                    sealedReplicas.removeValue(serialNumber);
+                }
+            }
+            case Sealed sealed -> {
+                SealedLogReplica replica = sealedReplicas.findValue(serialNumber);
+                if (replica == null) {
+                    sealedReplicas.putValue(new SealedLogReplica(store, sealed));
+                    unsealedEntries.remove(serialNumber);
+                } else {
+                    replica.updateEntry(sealed);
+                }
+            }
+        }
+        recordChange(serialNumber);
+    }
+
+    private void recordChange(long serialNumber) {
+        if (changedSerialNumbers != null) {
+            changedSerialNumbers.add(serialNumber);
+        }
     }
 
     private void releaseEntry(@Nullable CatalogEntry entry) {
@@ -110,7 +204,7 @@ final class Catalog {
     /** A gap before the append, which lost records leave, becomes an unreadable extent. */
     private void applyAppend(long serialNumber, AppendRecord append, long payloadAddress) {
         raiseSerialNumber(serialNumber);
-        CatalogEntry entry = entries.get(serialNumber);
+        CatalogEntry entry = findEntry(serialNumber);
         if (entry == null) {
             entry = new Unsealed(serialNumber, null, ExtentMap.EMPTY);
         }
@@ -119,7 +213,7 @@ final class Catalog {
                     .appendLostBytes(Math.toIntExact(
                             append.getPosition() - unsealed.extents().getSizeBytes()))
                     .appendExtent(payloadAddress + append.getPayloadOffset(), append.getLength());
-            entries.put(serialNumber, new Unsealed(serialNumber, unsealed.header(), extents));
+            storeEntry(new Unsealed(serialNumber, unsealed.header(), extents));
             segments.addLiveBytes(Addresses.getSegment(payloadAddress), append.getLength());
         }
     }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.leasefs.chunkserver.wire.HeaderRecord;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SealRecord;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,10 @@ sealed interface CatalogEntry {
 
     /** Returns the occupied bytes per segment, as {@link ExtentMap#computeFootprint} does. */
     long[] computeFootprint();
+
+    default long countOccupiedBytes() {
+        return Arrays.stream(computeFootprint()).map(Addresses::getPosition).sum();
+    }
 
     /** Returns the records that rebuild this entry from a checkpoint. */
     List<LogRecord> encodeRecords();
@@ -41,6 +46,10 @@ sealed interface CatalogEntry {
 
     /** The extents of a sealed replica stay on disk, in its index. */
     record Sealed(long serialNumber, SealRecord seal, boolean isCorrupt) implements CatalogEntry {
+        boolean hasDedicatedFile() {
+            return Addresses.getSegment(seal.getIndexAddress()) == Addresses.DEDICATED_SEGMENT;
+        }
+
         @Override
         public long[] computeFootprint() {
             return Longs.toArray(seal.getFootprintList());

@@ -4,75 +4,154 @@ import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.ReadableFile;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the catalog as {@code u32 checksum, Checkpoint}. It is the inventory of a whole disk, so there are two
- * copies, and one damaged block loses nothing. Methods block.
+ * The files that store the catalog, each a sequence of frames: {@code u32 checksum, u32 length, Checkpoint}, padded to
+ * whole blocks. They are the inventory of a whole disk, so there are two copies, and one damaged block loses nothing. A
+ * file of format version 1 is {@code u32 checksum, Checkpoint}. Methods block.
  */
 final class CheckpointFiles {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final int COPY_COUNT = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
-    private static final String TEMPORARY_PATH = Addresses.DIRECTORY + "/checkpoint.temporary";
-    private static final int MAX_FILE_BYTES = 1 << 30;
+    private static final int PREFIX_BYTES = 8;
+    private static final int MAX_FRAME_BYTES = 1 << 30;
+
+    /** Follows the checksum in format version 1, where it is the tag of the first field. No frame is that long. */
+    private static final byte VERSION_1_TAG = 8;
+
+    /** The intact part of one file, which ends with the frame that has {@code replayAddress}. */
+    record Copy(String path, long sizeBytes, int formatVersion, long salt, long replayAddress) {}
+
+    private record Frame(Checkpoint content, long endPosition) {}
 
     private CheckpointFiles() {}
 
-    static void writeCheckpoint(Disk disk, Checkpoint checkpoint) throws IOException {
-        ByteBuffer content = ByteBuffer.wrap(checkpoint.toByteArray());
-        ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES).putInt(0, Crc32c.computeChecksum(content));
-        for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
-            try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
-                file.appendDurably(0, checksum.duplicate(), content.duplicate());
-            }
-            disk.renameFile(TEMPORARY_PATH, getPath(copyIndex));
-            disk.syncDirectory(Addresses.DIRECTORY);
-        }
+    static String getPath(int copyIndex) {
+        return Addresses.DIRECTORY + "/checkpoint." + copyIndex;
     }
 
-    /** Returns the intact copies, of which there is at least one. */
-    static List<Checkpoint> readCheckpoints(Disk disk) throws IOException {
-        List<Checkpoint> checkpoints = new ArrayList<>();
+    static String getTemporaryPath(int copyIndex) {
+        return getPath(copyIndex) + ".temporary";
+    }
+
+    static ByteBuffer encodeFrame(Checkpoint content) {
+        int length = content.getSerializedSize();
+        ByteBuffer frame = ByteBuffer.allocate((int) Addresses.alignToBlock(PREFIX_BYTES + length));
+        frame.putInt(0).putInt(length).put(content.toByteArray());
+        return frame.putInt(0, Crc32c.computeChecksum(frame.slice(Integer.BYTES, Integer.BYTES + length)))
+                .clear();
+    }
+
+    /** Replaces both files with one frame. */
+    static void writeCheckpoint(Disk disk, Checkpoint content) throws IOException {
         for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
-            try (DiskFile file = disk.openFile(getPath(copyIndex))) {
-                checkpoints.add(readCheckpoint(file));
-            } catch (IOException error) {
-                LOG.warn("Cannot read {} on disk {}: {}", getPath(copyIndex), disk.getName(), error.toString());
+            try (DiskFile file = disk.createFile(getTemporaryPath(copyIndex))) {
+                file.appendDurably(0, encodeFrame(content));
             }
         }
-        if (checkpoints.isEmpty()) {
+        installTemporaryFiles(disk);
+    }
+
+    /** The temporary files must be synced. */
+    static void installTemporaryFiles(Disk disk) throws IOException {
+        for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
+            disk.renameFile(getTemporaryPath(copyIndex), getPath(copyIndex));
+        }
+        disk.syncDirectory(Addresses.DIRECTORY);
+    }
+
+    /** Returns the usable copies, of which there is at least one, in the order of their replay addresses. */
+    static List<Copy> findCopies(Disk disk) throws IOException {
+        List<Copy> copies = new ArrayList<>();
+        for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
+            Copy copy = scanCopy(disk, getPath(copyIndex));
+            if (copy == null) {
+                continue;
+            }
+            if (copy.formatVersion() < 1 || copy.formatVersion() > FORMAT_VERSION) {
+                throw new IOException("the checkpoint on disk %s has format version %d, expected 1 to %d"
+                        .formatted(disk.getName(), copy.formatVersion(), FORMAT_VERSION));
+            }
+            copies.add(copy);
+        }
+        if (copies.isEmpty()) {
             throw new IOException("disk " + disk.getName() + " has no intact checkpoint");
         }
-        for (Checkpoint checkpoint : checkpoints) {
-            if (checkpoint.getFormatVersion() != FORMAT_VERSION) {
-                throw new IOException("the checkpoint on disk %s has format version %d, expected %d"
-                        .formatted(disk.getName(), checkpoint.getFormatVersion(), FORMAT_VERSION));
+        copies.sort(Comparator.comparingLong(Copy::replayAddress));
+        return copies;
+    }
+
+    static void readFrames(Disk disk, Copy copy, Consumer<Checkpoint> consumer) throws IOException {
+        try (DiskFile file = disk.openFile(copy.path())) {
+            var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
+            for (long position = 0; position < copy.sizeBytes(); ) {
+                Frame frame = readFrame(bufferedFile, position);
+                consumer.accept(frame.content());
+                position = frame.endPosition();
             }
         }
-        return checkpoints;
     }
 
-    private static Checkpoint readCheckpoint(DiskFile file) throws IOException {
-        long sizeBytes = file.getSize();
-        if (sizeBytes <= Integer.BYTES || sizeBytes > MAX_FILE_BYTES) {
-            throw new IOException("the file has the invalid size " + sizeBytes);
+    private static @Nullable Copy scanCopy(Disk disk, String path) throws ResourceLimitException {
+        Copy copy = null;
+        try (DiskFile file = disk.openFile(path)) {
+            syncFile(disk, file, path);
+            var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
+            for (long position = 0; position < bufferedFile.getSize(); ) {
+                Frame frame = readFrame(bufferedFile, position);
+                Checkpoint content = frame.content();
+                position = frame.endPosition();
+                if (!content.getIsPartial()) {
+                    copy = new Copy(
+                            path, position, content.getFormatVersion(), content.getSalt(), content.getReplayAddress());
+                }
+            }
+        } catch (ResourceLimitException error) {
+            throw error;
+        } catch (IOException error) {
+            LOG.warn("Cannot read all of {} on disk {}: {}", path, disk.getName(), error.toString());
         }
-        ByteBuffer bytes = ByteBuffer.allocate((int) sizeBytes);
-        file.readBytes(bytes, 0);
+        return copy;
+    }
+
+    /** After a process crash the last frame may be readable but not durable. The other copy covers a failure. */
+    private static void syncFile(Disk disk, DiskFile file, String path) {
+        try {
+            file.sync();
+        } catch (IOException error) {
+            LOG.warn("Cannot sync {} on disk {}: {}", path, disk.getName(), error.toString());
+        }
+    }
+
+    private static Frame readFrame(ReadableFile file, long position) throws IOException {
+        ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+        file.readBytes(prefix, position);
+        boolean isVersion1 = position == 0 && prefix.get(Integer.BYTES) == VERSION_1_TAG;
+        long frameBytes =
+                isVersion1 ? file.getSize() : PREFIX_BYTES + Integer.toUnsignedLong(prefix.getInt(Integer.BYTES));
+        if (frameBytes > Math.min(file.getSize() - position, MAX_FRAME_BYTES)) {
+            throw new IOException("the frame at position %d has the invalid size %d".formatted(position, frameBytes));
+        }
+        ByteBuffer bytes = ByteBuffer.allocate((int) frameBytes);
+        file.readBytes(bytes, position);
         if (bytes.clear().getInt() != Crc32c.computeChecksum(bytes)) {
-            throw new IOException("the file fails its CRC32C");
+            throw new IOException("the frame at position %d fails its CRC32C".formatted(position));
         }
-        return Checkpoint.parseFrom(bytes);
-    }
-
-    private static String getPath(int copyIndex) {
-        return Addresses.DIRECTORY + "/checkpoint." + copyIndex;
+        return new Frame(
+                Checkpoint.parseFrom(bytes.position(isVersion1 ? Integer.BYTES : PREFIX_BYTES)),
+                Addresses.alignToBlock(position + frameBytes));
     }
 }

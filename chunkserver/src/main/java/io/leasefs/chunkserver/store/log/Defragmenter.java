@@ -68,7 +68,7 @@ final class Defragmenter {
         pendingSerialNumbers.remove(serialNumber);
     }
 
-    private static boolean isFragmented(CatalogEntry entry) {
+    static boolean isFragmented(CatalogEntry entry) {
         return switch (entry) {
             case Sealed sealed -> !sealed.isCorrupt() && sealed.seal().getFragmentCount() >= MIN_SEALED_FRAGMENT_COUNT;
             case Unsealed unsealed -> unsealed.extents().findFragments().cardinality() >= MIN_OPEN_FRAGMENT_COUNT;

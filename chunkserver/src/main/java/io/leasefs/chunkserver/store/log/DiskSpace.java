@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
+import io.leasefs.chunkserver.store.DiskReserve;
 import io.leasefs.protocol.disk.Disk;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,11 @@ record DiskSpace(long availableBytes, long capacityBytes) {
     static CompletableFuture<DiskSpace> fetchSpace(OpenLog log) {
         Disk disk = log.attachedDisk().disk();
         return log.runInBackground(() -> new DiskSpace(disk.getAvailableBytes(), disk.getCapacityBytes()));
+    }
+
+    /** Returns the space that packets may use. */
+    long getUnreservedBytes() {
+        return Math.max(0, availableBytes - DiskReserve.computeReserveBytes(capacityBytes));
     }
 
     boolean isLow() {

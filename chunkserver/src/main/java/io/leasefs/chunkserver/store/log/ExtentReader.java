@@ -10,23 +10,24 @@ import org.jspecify.annotations.Nullable;
 /** Presents the extents of a replica as one file. It keeps the last segment that it read open. Methods block. */
 final class ExtentReader implements ReadableFile {
     private final Disk disk;
+    private final long serialNumber;
     private final ExtentMap extents;
     private @Nullable DiskFile segmentFile;
     private int openSegment;
 
-    ExtentReader(Disk disk, ExtentMap extents) {
+    ExtentReader(Disk disk, long serialNumber, ExtentMap extents) {
+        this.serialNumber = serialNumber;
         this.disk = disk;
         this.extents = extents;
     }
 
-    /** Reads {@code length} bytes at one address, which must lie within their segment. */
-    static ByteBuffer readBlob(Disk disk, long address, int length) throws IOException {
-        return readBlob(disk, address, length, ByteBuffer.allocate(0));
-    }
-
-    /** Overwrites and returns {@code reusableBuffer}, if that has room for {@code length} bytes. */
-    static ByteBuffer readBlob(Disk disk, long address, int length, ByteBuffer reusableBuffer) throws IOException {
-        try (DiskFile file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(address)))) {
+    /**
+     * Reads {@code length} bytes at {@code address}, which must lie within the file at {@code path}. Overwrites and
+     * returns {@code reusableBuffer}, if that has room for them.
+     */
+    static ByteBuffer readBlob(Disk disk, String path, long address, int length, ByteBuffer reusableBuffer)
+            throws IOException {
+        try (DiskFile file = disk.openFile(path)) {
             if (length < 0 || Addresses.getPosition(address) + length > file.getSize()) {
                 throw new IOException("%d bytes at address %x exceed their segment".formatted(length, address));
             }
@@ -52,7 +53,7 @@ final class ExtentReader implements ReadableFile {
             long address = extents.getAddress(index) + skippedBytes;
             ByteBuffer part =
                     target.slice(target.position(), extents.countContiguousBytes(nextPosition, target.remaining()));
-            openSegment(Addresses.getSegment(address)).readBytes(part, Addresses.getPosition(address));
+            openSegment(address).readBytes(part, Addresses.getPosition(address));
             target.position(target.position() + part.position());
             if (part.hasRemaining()) {
                 return;
@@ -70,10 +71,14 @@ final class ExtentReader implements ReadableFile {
         }
     }
 
-    private DiskFile openSegment(int segment) throws IOException {
+    private DiskFile openSegment(long address) throws IOException {
+        int segment = Addresses.getSegment(address);
+        if (segment == Addresses.getSegment(Addresses.LOST_ADDRESS)) {
+            throw new IOException("the log has lost the record of bytes of replica " + serialNumber);
+        }
         if (segmentFile == null || openSegment != segment) {
             close();
-            segmentFile = disk.openFile(Addresses.getSegmentPath(segment));
+            segmentFile = disk.openFile(Addresses.getFilePath(address, serialNumber));
             openSegment = segment;
         }
         return segmentFile;

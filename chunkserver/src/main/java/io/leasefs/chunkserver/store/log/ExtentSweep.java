@@ -101,7 +101,8 @@ final class ExtentSweep {
         long startAddress = extents.getFirst().address();
         int length = (int) (extents.getLast().address() + extents.getLast().length() - startAddress);
         try {
-            rangeBytes = ExtentReader.readBlob(disk, startAddress, length, rangeBytes);
+            String path = Addresses.getSegmentPath(Addresses.getSegment(startAddress));
+            rangeBytes = ExtentReader.readBlob(disk, path, startAddress, length, rangeBytes);
             for (Extent extent : extents) {
                 ByteBuffer extentBytes = rangeBytes.slice((int) (extent.address() - startAddress), extent.length());
                 if (!extent.cursor().isCancelled && !extent.cursor().consumer.consumeExtent(extentBytes)) {

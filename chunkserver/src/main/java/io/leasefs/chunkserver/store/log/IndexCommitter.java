@@ -16,35 +16,50 @@ import java.util.concurrent.CompletableFuture;
 /** Logs the index of a sealed replica, and then, in a later batch, the record that makes the replica depend on it. */
 record IndexCommitter(LogWriter writer, SegmentTable segments) {
 
+    /** The stored form of an index, which has no address yet. */
+    record EncodedIndex(ChunkId chunkId, long version, ExtentMap extents, ByteBuffer bytes) {
+        static EncodedIndex encodeIndex(ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
+            ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
+            SealedIndex index = SealedIndex.newBuilder()
+                    .setExtents(extentList)
+                    .setFooter(ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets)))
+                    .build();
+            return new EncodedIndex(
+                    chunkId, version, ExtentMap.decodeExtents(extentList), ByteBuffer.wrap(index.toByteArray()));
+        }
+
+        SealRecord createSeal(long indexAddress) {
+            long[] footprint =
+                    extents.appendExtent(indexAddress, bytes.remaining()).computeFootprint();
+            return SealRecord.newBuilder()
+                    .setFileId(chunkId.fileId())
+                    .setChunkIndex(chunkId.chunkIndex())
+                    .setVersion(version)
+                    .setFragmentCount(extents.findFragments().cardinality())
+                    .setIndexAddress(indexAddress)
+                    .setIndexLength(bytes.remaining())
+                    .setIndexChecksum(Crc32c.computeChecksum(bytes))
+                    .addAllFootprint(Longs.asList(footprint))
+                    .build();
+        }
+    }
+
     /** References {@code extents} until completion, so that no segment that the record will name is reclaimed. */
     CompletableFuture<Long> commitIndex(
             long serialNumber, ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
-        ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
-        ExtentMap sealedExtents = ExtentMap.decodeExtents(extentList);
-        ByteBuffer index = ByteBuffer.wrap(SealedIndex.newBuilder()
-                .setExtents(extentList)
-                .setFooter(ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets)))
-                .build()
-                .toByteArray());
-        SealRecord.Builder seal = SealRecord.newBuilder()
-                .setFileId(chunkId.fileId())
-                .setChunkIndex(chunkId.chunkIndex())
-                .setVersion(version)
-                .setFragmentCount(sealedExtents.findFragments().cardinality())
-                .setIndexLength(index.remaining())
-                .setIndexChecksum(Crc32c.computeChecksum(index));
+        EncodedIndex index = EncodedIndex.encodeIndex(chunkId, version, extents, packets);
         return holdFootprint(
-                extents.computeFootprint(), writer.writeBlob(index, false).thenCompose(indexAddress -> {
-                    long[] footprint = sealedExtents
-                            .appendExtent(indexAddress, seal.getIndexLength())
-                            .computeFootprint();
-                    seal.setIndexAddress(indexAddress).addAllFootprint(Longs.asList(footprint));
-                    return holdFootprint(
-                            footprint,
-                            writer.writeRecord(LogRecord.newBuilder()
-                                    .setSerialNumber(serialNumber)
-                                    .setSeal(seal)));
-                }));
+                extents.computeFootprint(),
+                writer.writeBlob(index.bytes().duplicate(), false)
+                        .thenCompose(indexAddress -> commitSeal(serialNumber, index.createSeal(indexAddress))));
+    }
+
+    /** The index and the packets that {@code seal} names must be durable. */
+    CompletableFuture<Long> commitSeal(long serialNumber, SealRecord seal) {
+        return holdFootprint(
+                Longs.toArray(seal.getFootprintList()),
+                writer.writeRecord(
+                        LogRecord.newBuilder().setSerialNumber(serialNumber).setSeal(seal)));
     }
 
     private <T> CompletableFuture<T> holdFootprint(long[] footprint, CompletableFuture<T> operation) {

@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.store.log;
 
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.log.CheckpointFiles.Copy;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SegmentRecord;
@@ -9,10 +10,7 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +19,9 @@ final class LogLoader {
     /** The size of the sequential reads at start-up. */
     static final int READ_BYTES = 4 << 20;
 
+    /** Two batches hold less. The packets after a longer gap are not searched. */
+    private static final int MAX_LOST_BYTES = 20 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
 
     /**
@@ -28,60 +29,69 @@ final class LogLoader {
      *
      * @param nextSegment above every segment number that was ever used
      * @param oldestReplayAddress where the oldest intact checkpoint copy begins its replay
-     * @param needsCheckpoint whether a copy is damaged or batches were replayed
+     * @param isCheckpointCurrent whether both copies have this format version and are past every segment
      */
-    record LoadedLog(BatchFormat format, int nextSegment, long oldestReplayAddress, boolean needsCheckpoint) {}
+    record LoadedLog(BatchFormat format, int nextSegment, long oldestReplayAddress, boolean isCheckpointCurrent) {}
 
     private LogLoader() {}
 
     static LoadedLog loadLog(Disk disk, Catalog catalog) throws IOException {
         // The previous process may have ended between a creation or a rename and its sync.
         disk.syncDirectory(Addresses.DIRECTORY);
-        List<Checkpoint> checkpoints = CheckpointFiles.readCheckpoints(disk).stream()
-                .sorted(Comparator.comparingLong(Checkpoint::getReplayAddress))
-                .toList();
-        Checkpoint checkpoint = checkpoints.getLast();
-        var format = new BatchFormat(checkpoint.getSalt());
-        long replayAddress = checkpoint.getReplayAddress();
-        int lastSegment = Addresses.getSegment(replayAddress);
-        boolean hasReplayedBatch = false;
+        List<Copy> copies = CheckpointFiles.findCopies(disk);
+        Copy copy = copies.getLast();
+        var format = new BatchFormat(copy.salt());
+        int replaySegment = Addresses.getSegment(copy.replayAddress());
+        int lastSegment = replaySegment;
         try {
-            loadCheckpoint(disk, checkpoint, catalog);
-            var replay = new LogReplay(disk, format, catalog, replayAddress);
-            for (SegmentTable.Segment segment : catalog.getSegments().listSegments()) {
-                lastSegment = Math.max(lastSegment, segment.number);
-                long startAddress = Math.max(replayAddress, Addresses.createAddress(segment.number, 0));
-                if (startAddress < Addresses.createAddress(segment.number, segment.sizeBytes)) {
-                    replay.replaySegment(startAddress);
-                    hasReplayedBatch = true;
-                }
+            loadCheckpoint(disk, copy, catalog);
+            var replay = new LogReplay(disk, format, catalog, copy.replayAddress());
+            for (SegmentTable.Segment segment : catalog.getSegments().listSegments(replaySegment)) {
+                lastSegment = segment.number;
+                replay.replaySegment(Math.max(copy.replayAddress(), Addresses.createAddress(segment.number, 0)));
             }
             replay.finishReplay();
         } catch (RuntimeException error) {
             throw new IOException("the log on disk " + disk.getName() + " has inconsistent records: " + error, error);
         }
         discardIncompleteEntries(catalog);
-        return new LoadedLog(
-                format,
-                lastSegment + 1,
-                checkpoints.getFirst().getReplayAddress(),
-                hasReplayedBatch || checkpoints.size() < CheckpointFiles.COPY_COUNT);
+        long oldestReplayAddress = copies.getFirst().replayAddress();
+        boolean isCheckpointCurrent = copies.size() == CheckpointFiles.COPY_COUNT
+                && copies.stream().allMatch(other -> other.formatVersion() == CheckpointFiles.FORMAT_VERSION)
+                && oldestReplayAddress == copy.replayAddress()
+                && catalog.getSegments().listSegments(replaySegment).isEmpty();
+        return new LoadedLog(format, lastSegment + 1, oldestReplayAddress, isCheckpointCurrent);
     }
 
-    private static void loadCheckpoint(Disk disk, Checkpoint checkpoint, Catalog catalog) throws IOException {
-        Map<Integer, Long> payloadBytesBySegment = checkpoint.getSegmentsList().stream()
-                .collect(Collectors.toMap(SegmentRecord::getNumber, SegmentRecord::getPayloadBytes));
+    /** Opens only the segments whose size the checkpoint lacks, because a full disk has over 20,000. */
+    private static void loadCheckpoint(Disk disk, Copy copy, Catalog catalog) throws IOException {
+        SegmentTable segments = catalog.getSegments();
         for (String name : disk.listDirectory(Addresses.DIRECTORY)) {
             Integer number = Addresses.parseSegmentName(name);
             if (number != null) {
-                SegmentTable.Segment segment = catalog.getSegments().addSegment(number);
-                segment.payloadBytes = payloadBytesBySegment.getOrDefault(number, 0L);
-                segment.sizeBytes = readSegmentSize(disk, number);
+                segments.addSegment(number);
             }
         }
-        catalog.raiseSerialNumber(checkpoint.getLastSerialNumber());
-        for (LogRecord record : checkpoint.getRecordsList()) {
+        CheckpointFiles.readFrames(disk, copy, frame -> applyFrame(frame, catalog));
+        for (SegmentTable.Segment segment : segments.listSegments()) {
+            if (segment.sizeBytes <= 0 || segment.number >= Addresses.getSegment(copy.replayAddress())) {
+                segment.sizeBytes = readSegmentSize(disk, segment.number);
+            }
+        }
+    }
+
+    private static void applyFrame(Checkpoint frame, Catalog catalog) {
+        for (SegmentRecord record : frame.getSegmentsList()) {
+            SegmentTable.Segment segment = catalog.getSegments().findSegment(record.getNumber());
+            if (segment != null) {
+                segment.payloadBytes = record.getPayloadBytes();
+                segment.sizeBytes = record.getSizeBytes();
+            }
+        }
+        catalog.raiseSerialNumber(frame.getLastSerialNumber());
+        for (LogRecord record : frame.getRecordsList()) {
             if (record.hasSeal()) {
+                catalog.raiseSerialNumber(record.getSerialNumber());
                 catalog.putEntry(new Sealed(record.getSerialNumber(), record.getSeal(), false));
             } else {
                 catalog.applyRecord(record);
@@ -103,12 +113,33 @@ final class LogLoader {
 
     /** Drops copies that were never installed. A sealed replica that lacks a segment must not count as current. */
     private static void discardIncompleteEntries(Catalog catalog) {
-        for (CatalogEntry entry : catalog.listEntries()) {
-            if (entry instanceof Unsealed unsealed && unsealed.header() == null) {
+        for (Unsealed entry : catalog.listUnsealedEntries()) {
+            if (entry.header() == null) {
                 catalog.removeEntry(entry.serialNumber());
-            } else if (entry instanceof Sealed && !catalog.getSegments().containsFootprint(entry.computeFootprint())) {
+            } else {
+                catalog.putEntry(new Unsealed(
+                        entry.serialNumber(),
+                        entry.header(),
+                        cutAtImplausibleExtent(entry.extents(), catalog.getSegments())));
+            }
+        }
+        for (SealedLogReplica replica : catalog.listSealedReplicas()) {
+            Sealed entry = replica.createEntry();
+            if (!catalog.getSegments().containsFootprint(entry.computeFootprint())) {
                 catalog.applyRecord(entry.createRecord().setIsCorrupt(true).build());
             }
         }
+    }
+
+    /** Replaces the extents from the first one that is longer than its file with a few lost bytes. That bounds the scan. */
+    private static ExtentMap cutAtImplausibleExtent(ExtentMap extents, SegmentTable segments) {
+        for (int index = 0; index < extents.getCount(); index++) {
+            SegmentTable.Segment segment = segments.findSegment(Addresses.getSegment(extents.getAddress(index)));
+            if (extents.getLength(index) > Math.max(MAX_LOST_BYTES, segment == null ? 0 : segment.sizeBytes)) {
+                return ExtentMap.decodeExtents(extents.encodeExtents(extents.getPosition(index)))
+                        .appendLostBytes(Disk.BLOCK_BYTES);
+            }
+        }
+        return extents;
     }
 }

@@ -36,13 +36,19 @@ final class LogReader {
         T readEntry(CatalogEntry entry) throws IOException;
     }
 
+    private record IndexKey(long serialNumber, long address) {
+        IndexKey(Sealed entry) {
+            this(entry.serialNumber(), entry.seal().getIndexAddress());
+        }
+    }
+
     private final Disk disk;
     private final ByteBufAllocator allocator;
     private final Catalog catalog;
-    private final Cache<Long, LoadedIndex> indexesByAddress = CacheBuilder.newBuilder()
+    private final Cache<IndexKey, LoadedIndex> indexesByAddress = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(INDEX_CACHE_BYTES)
-            .weigher((Long _, LoadedIndex index) ->
+            .weigher((IndexKey _, LoadedIndex index) ->
                     256 + 32 * index.extents().getCount() + 16 * index.packets().entryCount())
             .build();
 
@@ -77,7 +83,7 @@ final class LogReader {
     @Nullable
     ByteBuf findCachedPackets(long serialNumber, long offset, int length) {
         LoadedIndex index = catalog.findEntry(serialNumber) instanceof Sealed sealed
-                ? indexesByAddress.getIfPresent(sealed.seal().getIndexAddress())
+                ? indexesByAddress.getIfPresent(new IndexKey(sealed))
                 : null;
         if (index == null) {
             return null;
@@ -85,10 +91,12 @@ final class LogReader {
         PacketIndex.StoredRange range = index.packets().findRange(offset, length);
         return range == null
                 ? null
-                : findCachedBytes(index.extents(), range.position(), range.position() + range.lengthBytes());
+                : findCachedBytes(
+                        serialNumber, index.extents(), range.position(), range.position() + range.lengthBytes());
     }
 
-    private @Nullable ByteBuf findCachedBytes(ExtentMap extents, long startPosition, long endPosition) {
+    private @Nullable ByteBuf findCachedBytes(
+            long serialNumber, ExtentMap extents, long startPosition, long endPosition) {
         int firstIndex = extents.findExtent(startPosition);
         int partCount = extents.findExtent(endPosition - 1) - firstIndex + 1;
         if (partCount > MAX_CACHED_PART_COUNT) {
@@ -100,7 +108,7 @@ final class LogReader {
             long skippedBytes = position - extents.getPosition(index);
             long address = extents.getAddress(index) + skippedBytes;
             ByteBuf part = disk.findCachedBytes(
-                    Addresses.getSegmentPath(Addresses.getSegment(address)), Addresses.getPosition(address), (int)
+                    Addresses.getFilePath(address, serialNumber), Addresses.getPosition(address), (int)
                             Math.min(endPosition - position, extents.getLength(index) - skippedBytes));
             if (part == null) {
                 parts.release();
@@ -112,30 +120,33 @@ final class LogReader {
     }
 
     PacketReader openPackets(CatalogEntry entry, ChunkId chunkId) throws IOException {
-        return new PacketReader(allocator, new ExtentReader(disk, getExtents(entry)), chunkId);
+        return new PacketReader(allocator, new ExtentReader(disk, entry.serialNumber(), getExtents(entry)), chunkId);
     }
 
     ExtentMap getExtents(CatalogEntry entry) throws IOException {
         return switch (entry) {
             case Unsealed unsealed -> unsealed.extents();
-            case Sealed sealed -> getIndex(sealed.seal()).extents();
+            case Sealed sealed -> getIndex(sealed).extents();
         };
     }
 
-    LoadedIndex getIndex(SealRecord seal) throws IOException {
-        LoadedIndex index = indexesByAddress.getIfPresent(seal.getIndexAddress());
+    LoadedIndex getIndex(Sealed entry) throws IOException {
+        LoadedIndex index = indexesByAddress.getIfPresent(new IndexKey(entry));
         if (index == null) {
-            index = readIndex(seal);
-            indexesByAddress.put(seal.getIndexAddress(), index);
+            index = readIndex(entry);
+            indexesByAddress.put(new IndexKey(entry), index);
         }
         return index;
     }
 
     /** Reads and verifies an index, whether or not it is cached. */
-    LoadedIndex readIndex(SealRecord seal) throws IOException {
+    LoadedIndex readIndex(Sealed entry) throws IOException {
+        SealRecord seal = entry.seal();
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
         try {
-            ByteBuffer bytes = ExtentReader.readBlob(disk, seal.getIndexAddress(), seal.getIndexLength());
+            String path = Addresses.getFilePath(seal.getIndexAddress(), entry.serialNumber());
+            ByteBuffer bytes = ExtentReader.readBlob(
+                    disk, path, seal.getIndexAddress(), seal.getIndexLength(), ByteBuffer.allocate(0));
             if (Crc32c.computeChecksum(bytes) != seal.getIndexChecksum()) {
                 throw new IOException("the index fails its CRC32C");
             }

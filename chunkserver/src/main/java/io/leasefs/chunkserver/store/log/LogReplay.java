@@ -144,11 +144,7 @@ final class LogReplay {
     }
 
     private void suspectUnsealedReplicas() {
-        for (CatalogEntry entry : catalog.listEntries()) {
-            if (entry instanceof Unsealed) {
-                suspectSerialNumbers.add(entry.serialNumber());
-            }
-        }
+        catalog.listUnsealedEntries().forEach(entry -> suspectSerialNumbers.add(entry.serialNumber()));
     }
 
     private void recordDamage(long address, String reason) {

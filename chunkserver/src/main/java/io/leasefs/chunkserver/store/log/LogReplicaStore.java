@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.StoppableLoop;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -36,20 +37,33 @@ public final class LogReplicaStore implements ReplicaStore {
     /** Keeps the live part of a segment well inside the disk's reserve, so that a full disk can still compact. */
     private static final int MIN_SEGMENTS_PER_DISK = 128;
 
-    private static final int MIN_SEGMENTS_PER_CHECKPOINT = 2;
+    /** A disk with more segments of this size has larger ones, so that start-up lists them in about a second. */
+    private static final long NORMAL_SEGMENT_BYTES = 256 << 20;
+
+    private static final int MAX_NORMAL_SEGMENT_COUNT = 16_384;
+    private static final int MAX_SEGMENTS_PER_CHECKPOINT = 2;
+
+    /** Start-up replays this much of the log in a second. */
+    private static final long MAX_CHECKPOINT_INTERVAL_BYTES = 128 << 20;
 
     private final EventLoop loop;
     private final StoppableLoop maintenanceLoop;
     private final ByteBufAllocator allocator;
     private final AttachedDisk attachedDisk;
     private final long maxSegmentBytes;
-    private final Catalog catalog = new Catalog();
+    private final CompactionMode compactionMode;
+    private final Catalog catalog = new Catalog(this);
     private @Nullable OpenLog log;
     private @Nullable SpaceReclaimer reclaimer;
     private @Nullable Defragmenter defragmenter;
 
     public LogReplicaStore(
-            EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, long maxSegmentBytes) {
+            EventLoop loop,
+            ByteBufAllocator allocator,
+            AttachedDisk attachedDisk,
+            long maxSegmentBytes,
+            CompactionMode compactionMode) {
+        this.compactionMode = compactionMode;
         this.maxSegmentBytes = maxSegmentBytes;
         this.loop = loop;
         this.maintenanceLoop = new StoppableLoop(loop);
@@ -76,8 +90,7 @@ public final class LogReplicaStore implements ReplicaStore {
     public CompletableFuture<List<StoredReplica>> loadReplicas() {
         Disk disk = attachedDisk.disk();
         return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> {
-                    long segmentBytes = Math.min(maxSegmentBytes, disk.getCapacityBytes() / MIN_SEGMENTS_PER_DISK);
-                    var spare = new SpareSegment(disk, Math.max(segmentBytes, Disk.BLOCK_BYTES));
+                    var spare = new SpareSegment(disk, computeSegmentBytes(disk.getCapacityBytes()));
                     spare.createIfPossible();
                     return spare;
                 })
@@ -114,14 +127,16 @@ public final class LogReplicaStore implements ReplicaStore {
 
     /**
      * A full disk whose spare segment is used up must still free space, so the replica is dropped from the catalog. If it
-     * returns after a restart, it is either whole or marked corrupt.
+     * returns after a restart, it is either whole or marked corrupt. Start-up would not notice a missing dedicated file, so a replica that has one stays.
      */
     CompletableFuture<Void> deleteReplica(long serialNumber) {
         return getLog().writer()
                 .writeRecord(
                         LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true))
                 .whenComplete((_, _) -> {
-                    catalog.removeEntry(serialNumber);
+                    if (!(catalog.findEntry(serialNumber) instanceof Sealed entry && entry.hasDedicatedFile())) {
+                        catalog.removeEntry(serialNumber);
+                    }
                     getDefragmenter().removeReplica(serialNumber);
                     requireNonNull(reclaimer).recordDeletion();
                 })
@@ -129,6 +144,13 @@ public final class LogReplicaStore implements ReplicaStore {
                         ? CompletableFuture.completedFuture(0L)
                         : CompletableFuture.failedFuture(error))
                 .thenAccept(_ -> {});
+    }
+
+    private long computeSegmentBytes(long capacityBytes) {
+        long preferredBytes = Math.min(
+                capacityBytes / MIN_SEGMENTS_PER_DISK,
+                Math.max(NORMAL_SEGMENT_BYTES, capacityBytes / MAX_NORMAL_SEGMENT_COUNT));
+        return Math.max(Disk.BLOCK_BYTES, Math.min(preferredBytes, maxSegmentBytes));
     }
 
     private CompletableFuture<List<StoredReplica>> openLog(LoadedLog loadedLog, SpareSegment spare) {
@@ -141,35 +163,45 @@ public final class LogReplicaStore implements ReplicaStore {
                 new LogReader(attachedDisk.disk(), allocator, catalog),
                 writer,
                 new IndexCommitter(writer, catalog.getSegments()));
+        var dedicatedFiles = new DedicatedFiles(openLog);
+        catalog.setDeletionListener(entry -> {
+            if (entry instanceof Sealed sealed && sealed.hasDedicatedFile()) {
+                dedicatedFiles.deleteFile(entry.serialNumber());
+            }
+        });
+        long checkpointIntervalBytes =
+                Math.min(MAX_SEGMENTS_PER_CHECKPOINT * segmentBytes, MAX_CHECKPOINT_INTERVAL_BYTES);
         var spaceReclaimer = new SpaceReclaimer(
                 openLog,
-                new Checkpointer(openLog, loadedLog, MIN_SEGMENTS_PER_CHECKPOINT * segmentBytes),
-                new Compactor(openLog, segmentBytes),
+                new Checkpointer(openLog, loadedLog, checkpointIntervalBytes),
+                new Compactor(openLog, dedicatedFiles, segmentBytes),
+                dedicatedFiles,
                 () -> getDefragmenter().isMoving());
         log = openLog;
         reclaimer = spaceReclaimer;
         defragmenter = new Defragmenter(openLog, spaceReclaimer::recordDeletion);
         return loadInventory().thenApply(replicas -> {
             spaceReclaimer.start();
-            catalog.listEntries().forEach(getDefragmenter()::addReplica);
+            catalog.listUnsealedEntries().forEach(getDefragmenter()::addReplica);
+            catalog.listSealedReplicas().forEach(replica -> getDefragmenter().addReplica(replica.createEntry()));
+            if (compactionMode == CompactionMode.EAGER) {
+                catalog.listSealedReplicas()
+                        .forEach(replica -> spaceReclaimer.extractEagerly(replica.getSerialNumber()));
+                catalog.setSealListener(spaceReclaimer::extractEagerly);
+            }
             return replicas;
         });
     }
 
     /** Verifies the unsealed replicas in one sweep. Each then continues alone from its first damaged extent, if any. */
     private CompletableFuture<List<StoredReplica>> loadInventory() {
-        List<StoredReplica> replicas = new ArrayList<>();
+        List<StoredReplica> replicas = new ArrayList<>(catalog.listSealedReplicas());
         List<UnsealedLogReplica> unsealedReplicas = new ArrayList<>();
         var sweep = new ExtentSweep(attachedDisk.disk(), LogLoader.READ_BYTES);
-        for (CatalogEntry entry : catalog.listEntries()) {
-            switch (entry) {
-                case Sealed sealed -> replicas.add(new SealedLogReplica(this, sealed));
-                case Unsealed unsealed -> {
-                    UnsealedLogReplica replica = UnsealedLogReplica.fromEntry(this, unsealed);
-                    unsealedReplicas.add(replica);
-                    sweep.addConsumer(unsealed.extents(), replica::preloadPackets);
-                }
-            }
+        for (Unsealed entry : catalog.listUnsealedEntries()) {
+            UnsealedLogReplica replica = UnsealedLogReplica.fromEntry(this, entry);
+            unsealedReplicas.add(replica);
+            sweep.addConsumer(entry.extents(), replica::preloadPackets);
         }
         return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, () -> {
                     while (sweep.hasNextRange()) {

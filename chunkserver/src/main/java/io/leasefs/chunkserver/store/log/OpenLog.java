@@ -17,4 +17,9 @@ record OpenLog(
     <T> CompletableFuture<T> runInBackground(DiskTasks.Task<T> task) {
         return DiskTasks.submitTask(attachedDisk.backgroundExecutor(), loop, task);
     }
+
+    /** Does what {@link #runInBackground} does, for a task without a result. */
+    CompletableFuture<Void> runActionInBackground(DiskTasks.Action action) {
+        return DiskTasks.submitAction(attachedDisk.backgroundExecutor(), loop, action);
+    }
 }

@@ -53,9 +53,8 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
         this.log = log;
         this.entry = entry;
         this.extents = log.reader().getExtents(entry);
-        this.sealedPackets = entry instanceof Sealed sealed
-                ? log.reader().getIndex(sealed.seal()).packets()
-                : null;
+        this.sealedPackets =
+                entry instanceof Sealed sealed ? log.reader().getIndex(sealed).packets() : null;
         IntPredicate isSelected = selector.selectExtents(extents);
         for (int index = 0; index < extents.getCount(); index++) {
             if (isSelected.test(index)) {
@@ -134,7 +133,9 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
 
     /** Makes the replica use the runs that are written, unless the move is obsolete. Must end every move. */
     CompletableFuture<Long> finishMove() {
-        CompletableFuture<Long> result = copyFootprint.isEmpty() || isObsolete() ? completedFuture(0L) : commitMove();
+        // A sealed replica without a selected extent has only its index in a segment that compaction empties.
+        boolean hasChange = !copyFootprint.isEmpty() || (entry instanceof Sealed && selectedExtents.getCount() == 0);
+        CompletableFuture<Long> result = hasChange && !isObsolete() ? commitMove() : completedFuture(0L);
         return result.whenComplete((_, _) -> log.catalog().getSegments().addFootprint(copyFootprint.toLongArray(), -1));
     }
 

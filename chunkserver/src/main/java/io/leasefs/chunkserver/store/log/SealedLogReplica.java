@@ -5,6 +5,7 @@ import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
@@ -12,20 +13,50 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A handle on a sealed catalog entry, which compaction may replace. */
+/**
+ * A sealed replica, and also the form in which the catalog keeps it. It is the only object, besides its location, that a
+ * server holds per sealed replica, so every field costs 4.5 million times its size on twelve full disks.
+ */
 final class SealedLogReplica implements SealedReplica {
     private final LogReplicaStore store;
     private final long serialNumber;
-    private final ChunkId chunkId;
+    private final long fileId;
+    private final int chunkIndex;
     private final long version;
+
+    /** A {@link PackedLocation}. */
+    private volatile byte[] location;
+
     private volatile boolean isCorrupt;
 
     SealedLogReplica(LogReplicaStore store, Sealed entry) {
         this.store = store;
         this.serialNumber = entry.serialNumber();
-        this.chunkId = new ChunkId(entry.seal().getFileId(), entry.seal().getChunkIndex());
+        this.fileId = entry.seal().getFileId();
+        this.chunkIndex = entry.seal().getChunkIndex();
         this.version = entry.seal().getVersion();
+        this.location = PackedLocation.packLocation(entry.seal());
         this.isCorrupt = entry.isCorrupt();
+    }
+
+    long getSerialNumber() {
+        return serialNumber;
+    }
+
+    /** Any thread may call it. */
+    Sealed createEntry() {
+        SealRecord seal = PackedLocation.unpackLocation(location)
+                .setFileId(fileId)
+                .setChunkIndex(chunkIndex)
+                .setVersion(version)
+                .build();
+        return new Sealed(serialNumber, seal, isCorrupt);
+    }
+
+    /** Takes the location and the corrupt mark of a later entry of this replica. */
+    void updateEntry(Sealed entry) {
+        location = PackedLocation.packLocation(entry.seal());
+        isCorrupt = entry.isCorrupt();
     }
 
     @Override
@@ -35,7 +66,7 @@ final class SealedLogReplica implements SealedReplica {
 
     @Override
     public ChunkId getChunkId() {
-        return chunkId;
+        return new ChunkId(fileId, chunkIndex);
     }
 
     @Override
@@ -53,16 +84,15 @@ final class SealedLogReplica implements SealedReplica {
         LogReader reader = store.getLog().reader();
         return reader.readReplica(
                 serialNumber,
-                entry -> reader.readIndex(((Sealed) entry).seal()).packets().extent());
+                entry -> reader.readIndex((Sealed) entry).packets().extent());
     }
 
     @Override
     public ByteBuf readPackets(long offset, int length) throws IOException {
         LogReader reader = store.getLog().reader();
         return reader.readReplica(serialNumber, entry -> {
-            try (PacketReader packets = reader.openPackets(entry, chunkId)) {
-                return packets.readPackets(
-                        reader.getIndex(((Sealed) entry).seal()).packets(), offset, length);
+            try (PacketReader packets = reader.openPackets(entry, getChunkId())) {
+                return packets.readPackets(reader.getIndex((Sealed) entry).packets(), offset, length);
             }
         });
     }

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.log;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How much of each segment file is live. Confined to the store's loop. */
 final class SegmentTable {
@@ -16,6 +17,9 @@ final class SegmentTable {
         /** The sync at start-up failed, so the last batch may be readable but not durable. */
         boolean hasFailedSync;
 
+        /** The compaction rounds that could not empty it. */
+        int failedRoundCount;
+
         private Segment(int number) {
             this.number = number;
         }
@@ -24,12 +28,28 @@ final class SegmentTable {
         double getLiveFraction() {
             return payloadBytes == 0 ? 1 : (double) liveBytes / payloadBytes;
         }
+
+        /** Padding counts in proportion, because copies of the live bytes would have padding too. */
+        long getDeadBytes() {
+            return (long) (sizeBytes * (1 - getLiveFraction()));
+        }
     }
 
     private final Int2ObjectAVLTreeMap<Segment> segments = new Int2ObjectAVLTreeMap<>();
+    private long dedicatedBytes;
+
+    /** Returns the live bytes of all dedicated files. */
+    long getDedicatedBytes() {
+        return dedicatedBytes;
+    }
 
     Segment addSegment(int number) {
         return segments.computeIfAbsent(number, Segment::new);
+    }
+
+    @Nullable
+    Segment findSegment(int number) {
+        return segments.get(number);
     }
 
     void removeSegment(int number) {
@@ -41,9 +61,15 @@ final class SegmentTable {
         return List.copyOf(segments.values());
     }
 
+    /** Returns the segments from {@code firstNumber} on, in ascending order. */
+    List<Segment> listSegments(int firstNumber) {
+        return List.copyOf(segments.tailMap(firstNumber).values());
+    }
+
     boolean containsFootprint(long[] footprint) {
         for (long usage : footprint) {
-            if (!segments.containsKey(Addresses.getSegment(usage))) {
+            int number = Addresses.getSegment(usage);
+            if (number != Addresses.DEDICATED_SEGMENT && !segments.containsKey(number)) {
                 return false;
             }
         }
@@ -61,6 +87,8 @@ final class SegmentTable {
         Segment segment = segments.get(number);
         if (segment != null) {
             segment.liveBytes += byteCount;
+        } else if (number == Addresses.DEDICATED_SEGMENT) {
+            dedicatedBytes += byteCount;
         }
     }
 

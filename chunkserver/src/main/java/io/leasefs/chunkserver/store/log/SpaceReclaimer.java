@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.SegmentTable.Segment;
 import io.leasefs.protocol.disk.Disk;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the background work of a log, one step at a time: deletes the segments that nothing references, writes
- * checkpoints and compacts. It repeats until no step is left, and then costs nothing until the next deletion.
+ * Deletes the segments that nothing references, and starts the checkpoints and compaction rounds that release more. It
+ * repeats until no step is left, and then costs nothing until the next deletion or checkpoint.
  */
 final class SpaceReclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
@@ -33,25 +33,41 @@ final class SpaceReclaimer {
     private final Checkpointer checkpointer;
     private final Compactor compactor;
     private final BooleanSupplier isDefragmenting;
+    private final DedicatedFiles dedicatedFiles;
     private boolean isRunning;
+    private boolean isCompacting;
+    private boolean hasMissedStep;
+    private boolean hasNewRequest;
     private boolean hasNewDeletion;
     private int postponementCount;
 
-    SpaceReclaimer(OpenLog log, Checkpointer checkpointer, Compactor compactor, BooleanSupplier isDefragmenting) {
+    SpaceReclaimer(
+            OpenLog log,
+            Checkpointer checkpointer,
+            Compactor compactor,
+            DedicatedFiles dedicatedFiles,
+            BooleanSupplier isDefragmenting) {
         this.log = log;
         this.disk = log.attachedDisk().disk();
         this.checkpointer = checkpointer;
         this.compactor = compactor;
+        this.dedicatedFiles = dedicatedFiles;
         this.isDefragmenting = isDefragmenting;
     }
 
     void start() {
-        log.writer().setBatchListener(() -> {
-            if (checkpointer.isDue()) {
-                requestStep();
-            }
+        checkpointer.start(() -> {
+            dedicatedFiles.scanForOrphans(this::requestStep);
+            requestStep();
         });
         requestStep();
+    }
+
+    void extractEagerly(long serialNumber) {
+        if (compactor.addEagerReplica(serialNumber)) {
+            hasMissedStep |= isCompacting;
+            requestStep();
+        }
     }
 
     void recordDeletion() {
@@ -60,6 +76,7 @@ final class SpaceReclaimer {
     }
 
     private void requestStep() {
+        hasNewRequest = true;
         if (!isRunning) {
             isRunning = true;
             scheduleStep(STEP_DELAY);
@@ -70,77 +87,108 @@ final class SpaceReclaimer {
         log.loop()
                 .schedule(
                         delay.toNanos(),
-                        () -> DiskTasks.handleResult(log.loop(), runStep(), this::finishStep, error -> {
-                            LOG.warn("Cannot reclaim space on disk {}: {}", disk.getName(), error.toString());
-                            scheduleStep(RETRY_DELAY);
-                        }));
+                        () -> DiskTasks.handleResult(
+                                log.loop(),
+                                DiskSpace.fetchSpace(log).thenCompose(this::runStep),
+                                this::finishStep,
+                                error -> {
+                                    LOG.warn("Cannot reclaim space on disk {}: {}", disk.getName(), error.toString());
+                                    scheduleStep(RETRY_DELAY);
+                                }));
     }
 
     private void finishStep(boolean hasWorked) {
         isRunning = false;
-        if (hasWorked || hasNewDeletion) {
+        if (hasWorked || hasNewRequest) {
             requestStep();
         }
     }
 
     /** Returns whether there was anything to do. */
-    private CompletableFuture<Boolean> runStep() {
+    private CompletableFuture<Boolean> runStep(DiskSpace space) {
         boolean isDeleting = hasNewDeletion;
         hasNewDeletion = false;
+        hasNewRequest = false;
         int activeSegment = Addresses.getSegment(log.writer().getNextAddress());
-        // A segment without payload bytes is worth no checkpoint of its own.
+        // An active segment without payload bytes may be the spare one, which a full disk cannot replace.
         List<Segment> deadSegments = log.catalog().getSegments().listSegments().stream()
                 .filter(segment -> segment.liveBytes == 0
-                        && (segment.payloadBytes > 0 || !checkpointer.isReplayed(segment.number)))
+                        && (segment.payloadBytes > 0 || segment.number != activeSegment || !space.isLow()))
                 .toList();
         List<Segment> deletableSegments = deadSegments.stream()
                 .filter(segment -> !checkpointer.isReplayed(segment.number))
                 .toList();
         if (!deletableSegments.isEmpty()) {
-            return deleteSegments(deletableSegments);
+            return deleteSegments(new ArrayDeque<>(deletableSegments));
         }
-        if (checkpointer.isDue() || deadSegments.stream().anyMatch(segment -> segment.number != activeSegment)) {
-            return checkpointer.writeCheckpoint().thenApply(_ -> true);
-        }
-        if (!deadSegments.isEmpty()) {
+        if (deadSegments.stream().anyMatch(segment -> segment.number != activeSegment)) {
+            checkpointer.requestCheckpoint();
+        } else if (!deadSegments.isEmpty()) {
             log.writer().endSegment();
             return completedFuture(true);
         }
-        return DiskSpace.fetchSpace(log).thenCompose(space -> compactSegments(space, isDeleting));
+        if (isCompacting) {
+            hasMissedStep |= isDeleting;
+            return completedFuture(false);
+        }
+        if (!dedicatedFiles.isScanComplete()) {
+            return completedFuture(false);
+        }
+        return completedFuture(startCompaction(space, isDeleting));
     }
 
-    private CompletableFuture<Boolean> deleteSegments(List<Segment> segments) {
-        return DiskTasks.submitAction(log.attachedDisk().backgroundExecutor(), log.loop(), () -> {
-                    for (Segment segment : segments) {
-                        disk.deleteFile(Addresses.getSegmentPath(segment.number));
-                    }
-                })
-                .thenApply(_ -> {
-                    segments.forEach(segment -> log.catalog().getSegments().removeSegment(segment.number));
-                    return true;
+    /** One disk task per segment, so that a flush does not wait for many. */
+    private CompletableFuture<Boolean> deleteSegments(ArrayDeque<Segment> segments) {
+        if (segments.isEmpty()) {
+            return completedFuture(true);
+        }
+        int number = segments.remove().number;
+        return log.runActionInBackground(() -> disk.deleteFile(Addresses.getSegmentPath(number)))
+                .thenCompose(_ -> {
+                    log.catalog().getSegments().removeSegment(number);
+                    return deleteSegments(segments);
                 });
     }
 
-    private CompletableFuture<Boolean> compactSegments(DiskSpace space, boolean isDeleting) {
-        boolean isSpaceLow = space.isLow();
-        IntSet segments = compactor.selectSegments(space.availableBytes(), isSpaceLow);
-        if (segments.isEmpty()) {
-            return completedFuture(false);
+    /** Returns whether a round is needed but has not started. */
+    private boolean startCompaction(DiskSpace space, boolean isDeleting) {
+        Compactor.Round round = compactor.planRound(space);
+        CompletableFuture<Boolean> eagerMove =
+                round.isUrgent() && !round.segments().isEmpty() ? null : compactor.extractEagerReplicas(space);
+        if (eagerMove != null) {
+            awaitCompaction(eagerMove);
+            return false;
         }
-        if ((isDeleting && !isSpaceLow && postponementCount < MAX_POSTPONEMENT_COUNT)
-                || (isDefragmenting.getAsBoolean() && postponementCount < MAX_DEFRAGMENTATION_POSTPONEMENT_COUNT)) {
+        if (round.segments().isEmpty()) {
+            return false;
+        }
+        if (!round.isUrgent()
+                && ((isDeleting && postponementCount < MAX_POSTPONEMENT_COUNT)
+                        || (isDefragmenting.getAsBoolean()
+                                && postponementCount < MAX_DEFRAGMENTATION_POSTPONEMENT_COUNT))) {
             postponementCount++;
-            return completedFuture(true);
+            return true;
         }
-        if (segments.contains(Addresses.getSegment(log.writer().getNextAddress()))) {
+        if (round.segments().contains(Addresses.getSegment(log.writer().getNextAddress()))) {
             log.writer().endSegment();
-            return completedFuture(true);
+            return true;
         }
         postponementCount = 0;
-        // A round that empties no segment is not repeated before the next deletion or checkpoint.
-        return compactor
-                .emptySegments(segments)
-                .thenApply(_ -> log.catalog().getSegments().listSegments().stream()
-                        .anyMatch(segment -> segment.liveBytes == 0 && segments.contains(segment.number)));
+        awaitCompaction(compactor.runRound(round));
+        return false;
+    }
+
+    private void awaitCompaction(CompletableFuture<Boolean> hasMadeProgress) {
+        isCompacting = true;
+        DiskTasks.handleResult(log.loop(), hasMadeProgress, this::finishRound, _ -> finishRound(false));
+    }
+
+    /** A round that empties no segment is not repeated before the next deletion or checkpoint. */
+    private void finishRound(boolean hasMadeProgress) {
+        isCompacting = false;
+        if (hasMadeProgress || hasMissedStep) {
+            hasMissedStep = false;
+            requestStep();
+        }
     }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
-import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.packet.AbstractUnsealedReplica;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
@@ -111,7 +110,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
                 .commitIndex(serialNumber, getChunkId(), getVersion(), getExtents(), sealedIndex)
                 .thenApply(_ -> {
                     store.getDefragmenter().addReplica(getEntry());
-                    return new SealedLogReplica(store, (Sealed) getEntry());
+                    return log.catalog().getSealedReplica(serialNumber);
                 });
     }
 

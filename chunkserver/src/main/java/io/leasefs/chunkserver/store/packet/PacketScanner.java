@@ -65,12 +65,12 @@ final class PacketScanner {
     /** Adds the packets that start below {@code startLimit}, and returns the index at which the scan continues. */
     private int scanBuffer(ByteBuf buffer, long bufferPosition, int startLimit, ChunkId chunkId) {
         int index = 0;
-        while (index < startLimit) {
+        while (index < Math.min(startLimit, buffer.writerIndex())) {
             boolean isAdded =
                     PacketReader.isIntact(buffer, index, chunkId) && addPacket(buffer, index, bufferPosition + index);
             index += isAdded ? Packets.getPacketLength(buffer, index) : 1;
         }
-        return index;
+        return Math.max(index, startLimit);
     }
 
     private boolean addPacket(ByteBuf buffer, int index, long position) {

@@ -4,6 +4,7 @@ import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
@@ -233,7 +234,14 @@ final class LogFragmentationTest {
         writeInterleavedReplicas();
         unreadablePosition = 110_000;
 
-        assertComplete(fixture.restartStore(), REPLICA_COUNT - 1);
+        List<StoredReplica> replicas = fixture.restartStore();
+
+        assertThat(replicas).hasSize(REPLICA_COUNT);
+        assertComplete(
+                replicas.stream()
+                        .filter(replica -> ((UnsealedReplica) replica).getDamage() == null)
+                        .toList(),
+                REPLICA_COUNT - 1);
     }
 
     private List<UnsealedReplica> writeInterleavedReplicas() {
@@ -335,7 +343,8 @@ final class LogFragmentationTest {
                     loop,
                     allocator,
                     new AttachedDisk(observedDisk, disk.writeExecutor()),
-                    LogReplicaStoreTest.SEGMENT_BYTES);
+                    LogReplicaStoreTest.SEGMENT_BYTES,
+                    CompactionMode.LAZY);
         }
 
         private DiskFile observeReads(DiskFile file, String path) {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import io.leasefs.chunkserver.store.AbstractReplicaStoreTest;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -15,6 +16,16 @@ public final class LogReplicaStoreTest extends AbstractReplicaStoreTest {
 
     /** Has small segments, so that replicas span several and checkpoints are frequent. */
     public static final class LogStoreType implements StoreFixture.StoreType {
+        private final CompactionMode compactionMode;
+
+        public LogStoreType() {
+            this(CompactionMode.LAZY);
+        }
+
+        LogStoreType(CompactionMode compactionMode) {
+            this.compactionMode = compactionMode;
+        }
+
         @Override
         public void formatStore(Disk disk) throws IOException {
             LogReplicaStore.formatStore(disk, new SplittableRandom(1));
@@ -22,7 +33,7 @@ public final class LogReplicaStoreTest extends AbstractReplicaStoreTest {
 
         @Override
         public ReplicaStore createStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk disk) {
-            return new LogReplicaStore(loop, allocator, disk, SEGMENT_BYTES);
+            return new LogReplicaStore(loop, allocator, disk, SEGMENT_BYTES, compactionMode);
         }
     }
 

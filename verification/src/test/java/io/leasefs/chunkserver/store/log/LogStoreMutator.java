@@ -69,8 +69,12 @@ public final class LogStoreMutator {
     }
 
     private static void mutateSealedIndex(Disk disk, SealRecord.Builder seal, FuzzInput input) throws IOException {
-        SealedIndex index =
-                SealedIndex.parseFrom(ExtentReader.readBlob(disk, seal.getIndexAddress(), seal.getIndexLength()));
+        SealedIndex index = SealedIndex.parseFrom(ExtentReader.readBlob(
+                disk,
+                Addresses.getSegmentPath(Addresses.getSegment(seal.getIndexAddress())),
+                seal.getIndexAddress(),
+                seal.getIndexLength(),
+                ByteBuffer.allocate(0)));
         if (input.readChance(2)) {
             byte[] footer = index.getFooter().toByteArray();
             Checksums.mutateFooter(footer, input);
@@ -89,7 +93,9 @@ public final class LogStoreMutator {
     }
 
     private static Checkpoint readCheckpoint(Disk disk) throws IOException {
-        return CheckpointFiles.readCheckpoints(disk).getFirst();
+        Checkpoint.Builder merged = Checkpoint.newBuilder();
+        CheckpointFiles.readFrames(disk, CheckpointFiles.findCopies(disk).getLast(), merged::mergeFrom);
+        return merged.clearIsPartial().build();
     }
 
     private static DiskFile openSegment(Disk disk, long address) throws IOException {

@@ -1,0 +1,16 @@
+package io.leasefs.benchmarks.aging;
+
+/** The order in which a full disk's replicas are deleted. */
+public enum DeletionPattern {
+    /** All replicas have one retention period. */
+    UNIFORM,
+
+    /** Four of five replicas are kept for 7 units of time, and the fifth for 90. */
+    MIXED,
+
+    /** Random replicas are deleted, at a rate that grows with the live bytes until it equals the rate of the writes. */
+    RANDOM,
+
+    /** Nothing is deleted until the disk is full. Then each new replica displaces a random one. */
+    SUDDEN
+}

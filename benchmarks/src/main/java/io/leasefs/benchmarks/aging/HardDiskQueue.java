@@ -1,0 +1,86 @@
+package io.leasefs.benchmarks.aging;
+
+import io.leasefs.chunkserver.disk.DiskScheduler;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * The timing of a hard disk: one first-in, first-out queue, 6.7 ms per operation and 157 MB/s. A disk task runs at
+ * once. Its requests then pass through the queue one after another, and its result reaches the loop after the last.
+ */
+final class HardDiskQueue {
+    private static final long OPERATION_NANOS = 6_700_000;
+    private static final long MEGABYTES_PER_SECOND = 157;
+
+    private final SimulatedLoop loop;
+    private LongList requestNanos = new LongArrayList();
+    private long busyUntilNanos;
+    private long busyNanos;
+
+    HardDiskQueue(SimulatedLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Adds a request to the running task. */
+    void addRequest(int operationCount, long byteCount) {
+        requestNanos.add(operationCount * OPERATION_NANOS + byteCount * 1000 / MEGABYTES_PER_SECOND);
+    }
+
+    long getBusyNanos() {
+        return busyNanos;
+    }
+
+    /** Returns {@code disk} with the executors of a {@link DiskScheduler}, whose tasks use this queue. */
+    AttachedDisk attachDisk(Disk disk) {
+        var writes = new TaskClass();
+        var reads = new TaskClass();
+        var background = new TaskClass();
+        var device = new AttachedDisk(disk, writes::startTask, reads::startTask, background::startTask);
+        AttachedDisk scheduled = new DiskScheduler(device, loop::getNanoTime).attachDisk(disk);
+        return new AttachedDisk(
+                disk,
+                task -> writes.submitTask(task, scheduled.writeExecutor()),
+                task -> reads.submitTask(task, scheduled.readExecutor()),
+                task -> background.submitTask(task, scheduled.backgroundExecutor()));
+    }
+
+    /**
+     * A task cannot block in simulated time. The scheduler therefore gets an empty one in its stead, which runs when the
+     * requests of the real one have ended. The scheduler starts the tasks of one class in order.
+     */
+    private final class TaskClass {
+        private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+
+        void submitTask(Runnable task, Executor scheduler) {
+            waitingTasks.add(task);
+            scheduler.execute(() -> {});
+        }
+
+        void startTask(Runnable emptyTask) {
+            Runnable task = waitingTasks.remove();
+            loop.execute(() -> {
+                requestNanos = new LongArrayList(2);
+                List<Runnable> results = loop.captureTasks(task);
+                submitRequest(requestNanos, 0, () -> {
+                    emptyTask.run();
+                    results.forEach(loop::execute);
+                });
+            });
+        }
+
+        private void submitRequest(LongList requests, int index, Runnable completion) {
+            if (index == requests.size()) {
+                completion.run();
+                return;
+            }
+            busyNanos += requests.getLong(index);
+            busyUntilNanos = Math.max(busyUntilNanos, loop.getNanoTime()) + requests.getLong(index);
+            loop.schedule(busyUntilNanos - loop.getNanoTime(), () -> submitRequest(requests, index + 1, completion));
+        }
+    }
+}

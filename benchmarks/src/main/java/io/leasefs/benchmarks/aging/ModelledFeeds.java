@@ -1,0 +1,158 @@
+package io.leasefs.benchmarks.aging;
+
+import io.leasefs.benchmarks.measurement.WaitSummary;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.AppendListener;
+import io.leasefs.chunkserver.store.DiskReserve;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.Progress;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writers of one disk. Each flushes once per second, open loop, and starts every chunk at a new phase, because a
+ * server's next chunk comes from another camera.
+ */
+final class ModelledFeeds {
+    /** One server's share of 9,000 cameras: 11 replicas, of 0.3 to 36 Mbit/s. */
+    static final List<Integer> FLUSH_SIZES_BYTES = List.of(
+            37_500, 125_000, 250_000, 250_000, 500_000, 500_000, 1_000_000, 1_000_000, 1_000_000, 1_875_000, 4_462_500);
+
+    static final long BYTES_PER_SECOND =
+            FLUSH_SIZES_BYTES.stream().mapToLong(Integer::longValue).sum();
+
+    private static final long FLUSH_INTERVAL_NANOS = 1_000_000_000;
+
+    private final ModelledServer server;
+    private final SimulatedLoop loop;
+    private final long chunkBytes;
+    private final ObjLongConsumer<SealedReplica> sealListener;
+    private final Histogram waitsMicros = new Histogram(3);
+    private boolean computesChecksums;
+    private long lastFileId;
+    private long acceptedBytes;
+    private long refusedFlushCount;
+
+    /** {@code sealListener} receives each sealed replica with its length in bytes. */
+    ModelledFeeds(ModelledServer server, long chunkBytes, ObjLongConsumer<SealedReplica> sealListener) {
+        this.server = server;
+        this.loop = server.loop();
+        this.chunkBytes = chunkBytes;
+        this.sealListener = sealListener;
+    }
+
+    void startFeeds() {
+        FLUSH_SIZES_BYTES.forEach(flushBytes -> new Feed(flushBytes).start());
+    }
+
+    /** Makes the next packets valid, which costs a pass over their bytes. */
+    void enableChecksums() {
+        computesChecksums = true;
+    }
+
+    long getAcceptedBytes() {
+        return acceptedBytes;
+    }
+
+    long getRefusedFlushCount() {
+        return refusedFlushCount;
+    }
+
+    /** Returns the waits since the last call. */
+    WaitSummary takeWaits() {
+        WaitSummary summary = WaitSummary.fromHistogram(waitsMicros);
+        waitsMicros.reset();
+        return summary;
+    }
+
+    ReplicaHeader createHeader() {
+        return new ReplicaHeader(new ChunkId(++lastFileId, 0), 1, 1, lastFileId, false);
+    }
+
+    /** Returns the packets of one flush. Their payload is arbitrary. */
+    ByteBuf createPackets(long fileId, long startOffset, int flushBytes) {
+        int sizeBytes = flushBytes + Math.ceilDiv(flushBytes, Packets.MAX_PAYLOAD_BYTES) * Packets.HEADER_BYTES;
+        ByteBuf packets = PooledByteBufAllocator.DEFAULT.directBuffer(sizeBytes);
+        for (int offset = 0; offset < flushBytes; offset += Packets.MAX_PAYLOAD_BYTES) {
+            int length = Math.min(Packets.MAX_PAYLOAD_BYTES, flushBytes - offset);
+            int index = packets.writerIndex();
+            packets.writeInt(0).writeInt(length).writeLong(fileId).writeLong(startOffset + offset);
+            packets.writerIndex(packets.writerIndex() + length);
+            if (computesChecksums) {
+                Packets.setHeader(packets, index, fileId, startOffset + offset, length, true);
+            }
+        }
+        return packets;
+    }
+
+    private record PendingFlush(long dueNanos, long endOffset) {}
+
+    /** The writer of one chunk. */
+    private final class Feed implements AppendListener {
+        private final int flushBytes;
+        private final ArrayDeque<PendingFlush> pendingFlushes = new ArrayDeque<>();
+        private @Nullable UnsealedReplica replica;
+        private long endOffset;
+
+        Feed(int flushBytes) {
+            this.flushBytes = flushBytes;
+        }
+
+        /** The first flush follows after one flush interval on average. */
+        void start() {
+            long delayNanos = loop.getRandom().nextLong(FLUSH_INTERVAL_NANOS / 2, FLUSH_INTERVAL_NANOS * 3 / 2);
+            loop.schedule(delayNanos, this::sendFlush);
+            DiskTasks.handleResult(
+                    loop, server.store().createReplica(createHeader()), created -> replica = created, _ -> {});
+        }
+
+        private void sendFlush() {
+            long reserveBytes = DiskReserve.computeReserveBytes(server.disk().getCapacityBytes());
+            if (replica == null || server.disk().getAvailableBytes() - flushBytes < reserveBytes) {
+                refusedFlushCount++;
+            } else {
+                ByteBuf packets = createPackets(replica.getChunkId().fileId(), endOffset, flushBytes);
+                endOffset += flushBytes;
+                acceptedBytes += flushBytes;
+                pendingFlushes.add(new PendingFlush(loop.getNanoTime(), endOffset));
+                replica.appendPackets(packets, this);
+                if (endOffset + flushBytes / 2 > chunkBytes) {
+                    sealReplica(replica);
+                    new Feed(flushBytes).start();
+                    return;
+                }
+            }
+            loop.schedule(FLUSH_INTERVAL_NANOS, this::sendFlush);
+        }
+
+        private void sealReplica(UnsealedReplica unsealed) {
+            DiskTasks.handleCompletion(
+                    loop,
+                    unsealed.sealReplica(0, endOffset).thenAccept(result -> sealListener.accept(result, endOffset)),
+                    () -> {});
+        }
+
+        @Override
+        public void onDurable(Progress durable) {
+            while (!pendingFlushes.isEmpty() && pendingFlushes.element().endOffset() <= durable.getEndOffset()) {
+                waitsMicros.recordValue(
+                        (loop.getNanoTime() - pendingFlushes.remove().dueNanos()) / 1000);
+            }
+        }
+
+        @Override
+        public void onAppendFailure(IOException cause) {
+            throw new IllegalStateException("the store used the disk's reserve", cause);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package io.leasefs.benchmarks.aging;
+
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.DiskFullException;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file system in memory that charges its requests to a {@link HardDiskQueue}, and has no page cache for reads. It
+ * can hold terabytes, because it may discard packets. A read leaves the discarded ranges of its target unchanged.
+ */
+final class SparseDisk implements Disk {
+    /** The data, the file system's journal and the cache flush. */
+    private static final int OPERATIONS_PER_SYNC = 3;
+
+    /** The blocks of a directory that has grown over years are not adjacent. */
+    private static final int NAMES_PER_DIRECTORY_BLOCK = 128;
+
+    /** Batch tables and sealed indexes are heap buffers of at most this size. */
+    private static final int MAX_METADATA_BYTES = 128 << 10;
+
+    /** What the disk keeps of the writes to files that hold packets. It keeps all other files whole. */
+    enum KeptContent {
+        NONE,
+        METADATA,
+        ALL
+    }
+
+    private static final class SparseFile {
+        final NavigableMap<Long, byte[]> bytesByPosition = new TreeMap<>();
+        long sizeBytes;
+    }
+
+    private final Map<String, Map<String, SparseFile>> directories = new HashMap<>(Map.of("", new HashMap<>()));
+    private final long capacityBytes;
+    private HardDiskQueue queue;
+    private KeptContent keptContent = KeptContent.METADATA;
+    private long usedBytes;
+    private long writtenBytes;
+    private long readBytes;
+
+    SparseDisk(long capacityBytes, HardDiskQueue queue) {
+        this.capacityBytes = capacityBytes;
+        this.queue = queue;
+    }
+
+    void setQueue(HardDiskQueue queue) {
+        this.queue = queue;
+    }
+
+    void setKeptContent(KeptContent keptContent) {
+        this.keptContent = keptContent;
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    long getReadBytes() {
+        return readBytes;
+    }
+
+    @Override
+    public String getName() {
+        return "modelled-disk";
+    }
+
+    @Override
+    public DiskFile createFile(String path) throws IOException {
+        return createHandle(path, false);
+    }
+
+    @Override
+    public DiskFile createUncachedFile(String path) throws IOException {
+        return createHandle(path, true);
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        SparseFile file = getParent(path).get(getBaseName(path));
+        if (file == null) {
+            throw new NoSuchFileException(path);
+        }
+        return new Handle(path, file, false);
+    }
+
+    @Override
+    public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
+        return null;
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        releaseFile(getParent(targetPath)
+                .put(getBaseName(targetPath), getParent(sourcePath).remove(getBaseName(sourcePath))));
+    }
+
+    @Override
+    public void deleteFile(String path) throws IOException {
+        queue.addRequest(1, 0);
+        releaseFile(getParent(path).remove(getBaseName(path)));
+    }
+
+    @Override
+    public void createDirectory(String path) throws IOException {
+        directories.putIfAbsent(path, new HashMap<>());
+        getParent(path).putIfAbsent(getBaseName(path), new SparseFile());
+    }
+
+    @Override
+    public List<String> listDirectory(String path) throws IOException {
+        Map<String, SparseFile> directory = getDirectory(path);
+        for (int index = 0; index < directory.size(); index += NAMES_PER_DIRECTORY_BLOCK) {
+            queue.addRequest(1, BLOCK_BYTES);
+        }
+        return directory.keySet().stream().sorted().toList();
+    }
+
+    @Override
+    public void syncDirectory(String path) {
+        queue.addRequest(OPERATIONS_PER_SYNC, 0);
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return capacityBytes - usedBytes;
+    }
+
+    private DiskFile createHandle(String path, boolean isUncached) throws IOException {
+        var file = new SparseFile();
+        releaseFile(getParent(path).put(getBaseName(path), file));
+        return new Handle(path, file, isUncached);
+    }
+
+    private void releaseFile(@Nullable SparseFile file) {
+        usedBytes -= file == null ? 0 : file.sizeBytes;
+    }
+
+    private Map<String, SparseFile> getParent(String path) throws NoSuchFileException {
+        return getDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+    }
+
+    private Map<String, SparseFile> getDirectory(String path) throws NoSuchFileException {
+        Map<String, SparseFile> directory = directories.get(path);
+        if (directory == null) {
+            throw new NoSuchFileException(path);
+        }
+        return directory;
+    }
+
+    private static String getBaseName(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    private final class Handle implements DiskFile {
+        private final SparseFile file;
+        private final boolean isUncached;
+        private final boolean holdsPackets;
+        private long unsyncedBytes;
+
+        Handle(String path, SparseFile file, boolean isUncached) {
+            this.file = file;
+            this.isUncached = isUncached;
+            this.holdsPackets = path.endsWith(".segment") || path.endsWith(".replica");
+        }
+
+        @Override
+        public long getSize() {
+            return file.sizeBytes;
+        }
+
+        @Override
+        public void readBytes(ByteBuffer target, long position) {
+            int length = Math.clamp(file.sizeBytes - position, 0, target.remaining());
+            Long firstPosition = file.bytesByPosition.floorKey(position);
+            file.bytesByPosition
+                    .subMap(firstPosition == null ? position : firstPosition, position + length)
+                    .forEach((keptPosition, bytes) -> {
+                        long start = Math.max(keptPosition, position);
+                        long end = Math.min(keptPosition + bytes.length, position + length);
+                        if (start < end) {
+                            int targetIndex = target.position() + (int) (start - position);
+                            target.put(targetIndex, bytes, (int) (start - keptPosition), (int) (end - start));
+                        }
+                    });
+            target.position(target.position() + length);
+            readBytes += length;
+            queue.addRequest(1, length);
+        }
+
+        @Override
+        public void writeBytes(long position, ByteBuffer... sources) throws IOException {
+            storeBytes(position, sources);
+            if (isUncached) {
+                chargeUnsyncedBytes(1);
+            }
+        }
+
+        @Override
+        public void appendDurably(long position, ByteBuffer... sources) throws IOException {
+            storeBytes(position, sources);
+            chargeUnsyncedBytes(OPERATIONS_PER_SYNC);
+        }
+
+        @Override
+        public void truncate(long sizeBytes) {
+            file.bytesByPosition.tailMap(sizeBytes).clear();
+            resizeFile(Math.min(file.sizeBytes, sizeBytes));
+        }
+
+        /** An uncached write has paid the operation for its data. */
+        @Override
+        public void sync() {
+            chargeUnsyncedBytes(isUncached ? OPERATIONS_PER_SYNC - 1 : OPERATIONS_PER_SYNC);
+        }
+
+        @Override
+        public void close() {}
+
+        private void storeBytes(long position, ByteBuffer[] sources) throws DiskFullException {
+            long endPosition = position;
+            for (ByteBuffer source : sources) {
+                endPosition += source.remaining();
+            }
+            if (endPosition - file.sizeBytes > getAvailableBytes()) {
+                throw new DiskFullException("the modelled disk has " + getAvailableBytes() + " bytes available");
+            }
+            long nextPosition = position;
+            for (ByteBuffer source : sources) {
+                if (source.hasRemaining() && isKept(source)) {
+                    var bytes = new byte[source.remaining()];
+                    source.get(source.position(), bytes);
+                    file.bytesByPosition.put(nextPosition, bytes);
+                }
+                nextPosition += source.remaining();
+                source.position(source.limit());
+            }
+            resizeFile(Math.max(file.sizeBytes, endPosition));
+            unsyncedBytes += endPosition - position;
+            writtenBytes += endPosition - position;
+        }
+
+        /** Packets are direct buffers, or large ones when they are moved. Padding is a read-only buffer. */
+        private boolean isKept(ByteBuffer source) {
+            return !holdsPackets
+                    || switch (keptContent) {
+                        case NONE -> false;
+                        case METADATA -> source.hasArray() && source.capacity() <= MAX_METADATA_BYTES;
+                        case ALL -> true;
+                    };
+        }
+
+        private void resizeFile(long sizeBytes) {
+            usedBytes += sizeBytes - file.sizeBytes;
+            file.sizeBytes = sizeBytes;
+        }
+
+        private void chargeUnsyncedBytes(int operationCount) {
+            queue.addRequest(operationCount, unsyncedBytes);
+            unsyncedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.leasefs.benchmarks.aging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.benchmarks.aging.AgingReport.Period;
+import io.leasefs.chunkserver.store.CompactionMode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Short runs in simulated time, whose results depend on the seed alone. */
+final class AgingBenchmarkTest {
+    /** The reserve takes 5% of so small a disk, so 88% live leaves the free space of a large disk at 93%. */
+    @ParameterizedTest
+    @CsvSource({"UNIFORM, 2, 1.15", "MIXED, 5, 1.5", "RANDOM, 4, 2.1"})
+    void refusesNoFlushAndMovesEachByteOnceAtMostOnFullDisk(
+            DeletionPattern pattern, int fillCount, double maxAmplification) throws IOException {
+        List<Period> periods = new AgingBenchmark(
+                        pattern, 0.88, 10_000_000_000L, 8 << 20, fillCount, CompactionMode.LAZY, 1)
+                .runBenchmark()
+                .periods();
+
+        assertThat(periods).allMatch(period -> period.refusedFlushCount() == 0);
+        assertThat(periods.getLast().liveFraction()).isBetween(0.85, 0.9);
+        assertThat(periods.getLast().writeAmplification()).isBetween(1.0, maxAmplification);
+    }
+}

@@ -1,0 +1,164 @@
+package io.leasefs.chunkserver.store.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Longs;
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
+import io.leasefs.protocol.disk.Disk;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that each hold one sealed replica, which compaction has moved out of the log. Deleting such a replica frees
+ * its space at once, so it is never moved again. The catalog is the inventory: start-up does not wait for a listing, and
+ * a file that no entry refers to is an orphan. Confined to the store's loop.
+ */
+final class DedicatedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(DedicatedFiles.class);
+    private static final String DIRECTORY = Addresses.DIRECTORY + "/replicas";
+    private static final String SUFFIX = ".replica";
+
+    /** Keeps the listing of one subdirectory near 1,500 names on a full disk. */
+    private static final int SUBDIRECTORY_COUNT = 256;
+
+    private final OpenLog log;
+    private final Disk disk;
+    private final LongArrayFIFOQueue pendingDeletions = new LongArrayFIFOQueue();
+    private final Set<String> durableDirectories = new HashSet<>();
+
+    /** Their files may be referred to after a restart, or wait for their deletion, and must not be written. */
+    private final LongSet excludedSerialNumbers = new LongOpenHashSet();
+
+    private boolean isScanStarted;
+    private boolean isScanComplete;
+    private boolean isDeleting;
+
+    DedicatedFiles(OpenLog log) {
+        this.log = log;
+        this.disk = log.attachedDisk().disk();
+    }
+
+    static String getPath(long serialNumber) {
+        return getSubdirectory(serialNumber) + "/" + serialNumber + SUFFIX;
+    }
+
+    static String getSubdirectory(long serialNumber) {
+        return DIRECTORY + "/" + Math.floorMod(serialNumber, SUBDIRECTORY_COUNT);
+    }
+
+    /**
+     * Deletes the orphans of earlier processes, once, and then runs {@code completionListener}. The checkpoint must
+     * include the loaded state: until then the directory may have format version 1, and a restart may load a seal
+     * record that this process has not seen.
+     */
+    void scanForOrphans(Runnable completionListener) {
+        if (!isScanStarted) {
+            isScanStarted = true;
+            CompletableFuture<Void> scan =
+                    listDirectory(DIRECTORY).thenCompose(names -> scanSubdirectories(new ArrayDeque<>(names)));
+            DiskTasks.handleCompletion(log.loop(), scan, () -> {
+                isScanComplete = true;
+                completionListener.run();
+            });
+        }
+    }
+
+    boolean isScanComplete() {
+        return isScanComplete;
+    }
+
+    /** No file may be created before the scan for orphans is complete. */
+    boolean canCreateFile(long serialNumber) {
+        return !excludedSerialNumbers.contains(serialNumber);
+    }
+
+    /** Keeps the file of a seal record whose write failed, because the record may be durable nevertheless. */
+    void excludeFile(long serialNumber) {
+        excludedSerialNumbers.add(serialNumber);
+    }
+
+    /** Makes the subdirectory for {@code serialNumber} durable. */
+    CompletableFuture<Void> createSubdirectory(long serialNumber) {
+        return createDirectory(Addresses.DIRECTORY, DIRECTORY)
+                .thenCompose(_ -> createDirectory(DIRECTORY, getSubdirectory(serialNumber)));
+    }
+
+    /** Deletes a file in the background. The next start deletes one that a failure or a crash has left. */
+    void deleteFile(long serialNumber) {
+        excludedSerialNumbers.add(serialNumber);
+        pendingDeletions.enqueue(serialNumber);
+        if (!isDeleting) {
+            deleteNextFile();
+        }
+    }
+
+    private void deleteNextFile() {
+        isDeleting = !pendingDeletions.isEmpty();
+        if (isDeleting) {
+            long serialNumber = pendingDeletions.dequeueLong();
+            CompletableFuture<Void> deletion = log.runActionInBackground(() -> disk.deleteFile(getPath(serialNumber)))
+                    .exceptionally(error -> {
+                        logFailure("delete", getPath(serialNumber), DiskTasks.unwrapIoException(error));
+                        return null;
+                    });
+            DiskTasks.handleCompletion(log.loop(), deletion, () -> {
+                excludedSerialNumbers.remove(serialNumber);
+                deleteNextFile();
+            });
+        }
+    }
+
+    private CompletableFuture<Void> createDirectory(String parentPath, String path) {
+        if (durableDirectories.contains(path)) {
+            return completedFuture(null);
+        }
+        return log.runActionInBackground(() -> {
+                    disk.createDirectory(path);
+                    disk.syncDirectory(parentPath);
+                })
+                .thenRun(() -> durableDirectories.add(path));
+    }
+
+    private CompletableFuture<Void> scanSubdirectories(ArrayDeque<String> subdirectories) {
+        if (subdirectories.isEmpty()) {
+            return completedFuture(null);
+        }
+        return listDirectory(DIRECTORY + "/" + subdirectories.remove()).thenCompose(names -> {
+            for (String name : names) {
+                Long serialNumber = name.endsWith(SUFFIX) ? Longs.tryParse(name.replace(SUFFIX, "")) : null;
+                if (serialNumber != null
+                        && !(log.catalog().findEntry(serialNumber) instanceof Sealed entry
+                                && entry.hasDedicatedFile())) {
+                    deleteFile(serialNumber);
+                }
+            }
+            return scanSubdirectories(subdirectories);
+        });
+    }
+
+    /** Never fails. */
+    private CompletableFuture<List<String>> listDirectory(String path) {
+        return log.runInBackground(() -> disk.listDirectory(path)).exceptionally(failure -> {
+            IOException error = DiskTasks.unwrapIoException(failure);
+            if (!(error instanceof NoSuchFileException)) {
+                logFailure("list", path, error);
+            }
+            return List.of();
+        });
+    }
+
+    private void logFailure(String action, String path, IOException error) {
+        LOG.warn("Cannot {} {} on disk {}: {}", action, path, disk.getName(), error.toString());
+    }
+}

@@ -1,0 +1,214 @@
+package io.leasefs.chunkserver.store;
+
+import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
+import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Damage that a store finds at start-up costs only the replicas that it hits, and none of them looks intact. */
+final class UnreadableSectorTest {
+    private static final int REPLICA_COUNT = 3;
+    private static final int FLUSH_COUNT = 3;
+    private static final int FLUSH_BYTES = 700;
+    private static final int REPLICA_BYTES = FLUSH_COUNT * FLUSH_BYTES;
+    private static final int SECTOR_BYTES = 512;
+    private static final String SEGMENT_PATH = "log/1.segment";
+
+    private StoreFixture fixture;
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void reportsOnlyOwnerOfAnyUnreadableSector(StoreType storeType) throws IOException {
+        writeReplicas(storeType);
+        int damagedCount = 0;
+        for (Map.Entry<String, Integer> file :
+                fixture.simulatedDisk.listFileSizes().entrySet()) {
+            int sizeBytes = file.getKey().endsWith("spare") ? 1 : file.getValue();
+            for (int position = 0; position < sizeBytes; position += SECTOR_BYTES) {
+                writeReplicas(storeType);
+                fixture.simulatedDisk.makeSectorUnreadable(file.getKey(), position);
+
+                List<Integer> damagedIndexes = restartAndListDamage();
+
+                // No copy of the last table exists, so any open replica may have had a record in it.
+                boolean isInLastBatch = file.getKey().equals(SEGMENT_PATH) && position >= sizeBytes - Disk.BLOCK_BYTES;
+                assertThat(damagedIndexes)
+                        .as("position %d of %s", position, file.getKey())
+                        .hasSizeLessThanOrEqualTo(isInLastBatch ? REPLICA_COUNT - 1 : 1);
+                damagedCount += damagedIndexes.size();
+            }
+        }
+        assertThat(damagedCount).isPositive();
+    }
+
+    @Test
+    void restoresDamagedTableFromItsCopy() throws IOException {
+        writeReplicas(StoreType.LOG);
+        for (int position = 0; position < getLastBatchPosition(); position += Disk.BLOCK_BYTES) {
+            writeReplicas(StoreType.LOG);
+            fixture.simulatedDisk.flipBit(SEGMENT_PATH, position + 5);
+
+            assertThat(restartAndListDamage()).as("position %d", position).isEmpty();
+        }
+    }
+
+    @Test
+    void neverTakesDamagedLastTableForTornWrite() throws IOException {
+        for (int index = 0; index < 400; index++) {
+            writeReplicas(StoreType.LOG, index);
+            fixture.simulatedDisk.flipBit(SEGMENT_PATH, getLastBatchPosition() + index % 40);
+
+            assertThat(restartAndListDamage()).as("index %d", index).contains(REPLICA_COUNT - 1);
+        }
+    }
+
+    @Test
+    void shortensNoReplicaSilentlyWhenAdjacentTablesAreLost() throws IOException {
+        writeReplicas(StoreType.LOG);
+        // The loss of a replica's creation makes it absent, so the damage starts after those batches.
+        int firstPosition = REPLICA_COUNT * Disk.BLOCK_BYTES;
+        for (int position = firstPosition; position < getLastBatchPosition(); position += Disk.BLOCK_BYTES) {
+            writeReplicas(StoreType.LOG);
+            fixture.simulatedDisk.makeSectorUnreadable(SEGMENT_PATH, position);
+            fixture.simulatedDisk.makeSectorUnreadable(SEGMENT_PATH, position + Disk.BLOCK_BYTES);
+
+            List<Integer> damagedIndexes = restartAndListDamage();
+            fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+            assertThat(damagedIndexes).isNotEmpty();
+            assertThat(restartAndListDamage()).as("after a checkpoint").isEqualTo(damagedIndexes);
+        }
+    }
+
+    @Test
+    void servesPacketsAfterLostAppend() throws IOException {
+        fixture = new StoreFixture(new LogStoreType(), 1, null);
+        UnsealedReplica replica = fixture.createReplica();
+        for (int offset = 0; offset < 80_000; offset += 10_000) {
+            int endOffset = offset + 10_000;
+            fixture.appendPacket(replica, offset, 10_000, true);
+            fixture.waitUntil(() -> replica.getDurable().getEndOffset() == endOffset);
+        }
+        // The creation takes one block, and each append three.
+        fixture.simulatedDisk.flipBit(SEGMENT_PATH, 4 * Disk.BLOCK_BYTES);
+        fixture.simulatedDisk.flipBit(SEGMENT_PATH, 7 * Disk.BLOCK_BYTES);
+
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+
+        assertThat(loaded.getDamage().getLaterExtentsList()).last().matches(extent -> extent.getEndOffset() == 80_000);
+        assertThat(verifyRange(loaded, 30_000, 80_000)).isEqualTo(80_000);
+    }
+
+    @Test
+    void reportsNoDamageAfterPowerLossDuringAppend() {
+        for (int seed = 0; seed < 300; seed++) {
+            fixture = new StoreFixture(new LogStoreType(), seed, null);
+            List<UnsealedReplica> replicas = createReplicas(60);
+            var operationCount = new int[1];
+            fixture.simulatedDisk.observeOperations(_ -> {
+                if (++operationCount[0] == 2) {
+                    fixture.host.cutPower();
+                }
+            });
+            replicas.forEach(replica -> fixture.appendPacket(replica, 0, FLUSH_BYTES, true));
+            fixture.waitUntil(() -> !fixture.host.isRunning());
+
+            assertThat(fixture.restartStore())
+                    .as("seed %d", seed)
+                    .hasSize(60)
+                    .extracting(replica -> ((UnsealedReplica) replica).getDamage())
+                    .noneMatch(damage -> damage != null && damage.getTail() == ReplicaDamage.Tail.DAMAGED);
+        }
+    }
+
+    @Test
+    void loadsOtherReplicasWhenSegmentCannotBeOpened() throws IOException {
+        writeReplicas(StoreType.LOG);
+        fixture.restartStore();
+        fixture.appendRange(
+                fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(REPLICA_COUNT))),
+                0,
+                REPLICA_BYTES);
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        fixture.simulatedDisk.setOpenFault(
+                path -> path.equals(SEGMENT_PATH) ? new IOException("Input/output error") : null);
+
+        assertThat(listDamage(fixture.restartStore())).containsExactly(0, 1, 2);
+    }
+
+    private void writeReplicas(StoreType storeType) {
+        writeReplicas(storeType, 1);
+    }
+
+    /** Each append is one block of a log. The first replica is sealed, and the last batch is an append of the last. */
+    private void writeReplicas(StoreType storeType, long seed) {
+        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), seed, null);
+        List<UnsealedReplica> replicas = createReplicas(REPLICA_COUNT);
+        for (int offset = 0; offset < REPLICA_BYTES; offset += FLUSH_BYTES) {
+            int endOffset = offset + FLUSH_BYTES;
+            for (UnsealedReplica replica : replicas) {
+                fixture.appendPacket(replica, offset, FLUSH_BYTES, true);
+                fixture.waitUntil(() -> replica.getDurable().getEndOffset() == endOffset);
+                if (endOffset == REPLICA_BYTES && replica.equals(replicas.getFirst())) {
+                    fixture.waitFor(replica.sealReplica(0, REPLICA_BYTES));
+                }
+            }
+        }
+        fixture.host.cutPower();
+    }
+
+    private List<UnsealedReplica> createReplicas(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(index))))
+                .toList();
+    }
+
+    private int getLastBatchPosition() {
+        return fixture.simulatedDisk.listFileSizes().get(SEGMENT_PATH) - Disk.BLOCK_BYTES;
+    }
+
+    private List<Integer> restartAndListDamage() throws IOException {
+        List<StoredReplica> replicas = fixture.restartStore();
+        assertThat(replicas).hasSize(REPLICA_COUNT);
+        return listDamage(replicas);
+    }
+
+    /** Returns the chunk indexes of the replicas that report damage, and checks that the others are complete. */
+    private static List<Integer> listDamage(List<StoredReplica> replicas) throws IOException {
+        List<Integer> chunkIndexes = new ArrayList<>();
+        for (StoredReplica replica : replicas) {
+            if (isDamaged(replica)) {
+                chunkIndexes.add(replica.getChunkId().chunkIndex());
+            } else {
+                assertThat(replica.readExtent().getEndOffset()).isEqualTo(REPLICA_BYTES);
+                assertThat(verifyRange(replica, 0, REPLICA_BYTES)).isEqualTo(REPLICA_BYTES);
+            }
+        }
+        return chunkIndexes.stream().sorted().toList();
+    }
+
+    private static boolean isDamaged(StoredReplica replica) throws IOException {
+        if (replica instanceof UnsealedReplica unsealed) {
+            return unsealed.getDamage() != null;
+        }
+        try {
+            replica.readExtent();
+            verifyRange(replica, 0, REPLICA_BYTES);
+            return false;
+        } catch (DamagedReplicaException _) {
+            return true;
+        }
+    }
+}
