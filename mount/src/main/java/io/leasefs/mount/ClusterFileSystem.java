@@ -33,17 +33,20 @@ public final class ClusterFileSystem implements FuseOperations {
     }
 
     private final LeaseFsClient client;
+    private final long cacheLimitBytes;
     private final NodeTable nodes;
     private final AtomicLong lastHandleId = new AtomicLong();
     private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
     private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
 
-    public ClusterFileSystem(LeaseFsClient client, FilePath rootPath) throws IOException {
+    /** Closed files of up to {@code cacheLimitBytes} go through the page cache, which slows their first read. */
+    public ClusterFileSystem(LeaseFsClient client, FilePath rootPath, long cacheLimitBytes) throws IOException {
         FileStatus root = client.getStatus(rootPath.toString());
         if (!root.isDirectory()) {
             throw new IOException(rootPath + " is not a directory");
         }
         this.client = client;
+        this.cacheLimitBytes = cacheLimitBytes;
         this.nodes = new NodeTable(root);
     }
 
@@ -98,7 +101,7 @@ public final class ClusterFileSystem implements FuseOperations {
         long handleId = lastHandleId.incrementAndGet();
         node.openStreams.add(input);
         openFiles.put(handleId, new OpenFile(node, input));
-        return new FileHandle(handleId, !identity.isGrowing());
+        return new FileHandle(handleId, !identity.isGrowing() && identity.closedLength() <= cacheLimitBytes);
     }
 
     @Override

@@ -25,6 +25,12 @@ public final class MountCommand extends ClientCommand {
     @Option(names = "--allow-other", description = "Let every local user read with this command's token.")
     boolean allowsOtherUsers;
 
+    @Option(
+            names = "--cache-limit",
+            paramLabel = "SIZE",
+            description = "Larger files bypass the page cache, which speeds up their first read (default: 64MiB).")
+    Long cacheLimitBytes = 64L << 20;
+
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         if (!Files.isDirectory(directory)) {
@@ -32,7 +38,7 @@ public final class MountCommand extends ClientCommand {
         }
         FuseSession session = FuseSession.mountDirectory(
                 directory.toRealPath(),
-                new ClusterFileSystem(client, rootPath),
+                new ClusterFileSystem(client, rootPath, cacheLimitBytes),
                 allowsOtherUsers,
                 ErrorMessages::printError);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -129,7 +129,7 @@ final class FuseCallbacks {
     void openFile(long request, long nodeId, MemorySegment fileInfo) {
         answerRequest(request, _ -> {
             FileHandle handle = operations.openFile(nodeId);
-            fileInfo.set(JAVA_INT, FILE_FLAGS_OFFSET, handle.isImmutable() ? KEEP_CACHE_FLAG : DIRECT_IO_FLAG);
+            fileInfo.set(JAVA_INT, FILE_FLAGS_OFFSET, handle.isCached() ? KEEP_CACHE_FLAG : DIRECT_IO_FLAG);
             fileInfo.set(JAVA_LONG, FILE_HANDLE_OFFSET, handle.handleId());
             if (library.replyOpen.callWith(request, fileInfo) != 0) {
                 operations.closeFile(handle.handleId());

@@ -26,8 +26,8 @@ public interface FuseOperations {
             long modificationTimeMillis,
             Duration cacheTimeout) {}
 
-    /** An open file. If it {@code isImmutable}, the kernel keeps its bytes in the page cache. */
-    record FileHandle(long handleId, boolean isImmutable) {}
+    /** An open file. If it {@code isCached}, the kernel keeps its bytes in the page cache, and they must never change. */
+    record FileHandle(long handleId, boolean isCached) {}
 
     record DirectoryEntry(String name, long inodeNumber, boolean isDirectory) {}
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Ordinary programs on a mount of a cluster with TLS. */
+/** Ordinary programs on a mount of a cluster with TLS. Files over 10 MiB bypass the page cache. */
 class MountTest {
     private static final CreateOptions WITH_PARENTS = CreateOptions.DEFAULT.withCreateParents(true);
 
@@ -212,7 +212,8 @@ class MountTest {
     }
 
     private static RunningCommand startMount(Path directory, String path) throws Exception {
-        RunningCommand command = cluster.commands().startCommand("mount", directory.toString(), "--path", path);
+        RunningCommand command = cluster.commands()
+                .startCommand("mount", directory.toString(), "--path", path, "--cache-limit", "10MiB");
         waitUntil("mount has printed a line", () -> command.getErrorText().endsWith("\n"));
         assertThat(command.getErrorText()).contains("is mounted on");
         return command;
