@@ -20,7 +20,7 @@
   <property><name>fs.contract.rename-returns-false-if-dest-exists</name><value>true</value></property>
   <property><name>fs.contract.rename-returns-false-if-source-missing</name><value>true</value></property>
   <property><name>fs.contract.supports-concat</name><value>false</value></property>
-  <property><name>fs.contract.supports-settimes</name><value>false</value></property>
+  <property><name>fs.contract.supports-settimes</name><value>true</value></property>
   <property><name>fs.contract.supports-unix-permissions</name><value>false</value></property>
   <property><name>fs.contract.supports-file-reference</name><value>false</value></property>
   <property><name>fs.contract.supports-content-check</name><value>false</value></property>

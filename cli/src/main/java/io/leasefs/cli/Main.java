@@ -11,6 +11,7 @@ import io.leasefs.cli.file.DiskUsageCommand;
 import io.leasefs.cli.file.FsckCommand;
 import io.leasefs.cli.file.GetCommand;
 import io.leasefs.cli.file.HadoopClasspathCommand;
+import io.leasefs.cli.file.HoldCommand;
 import io.leasefs.cli.file.ListCommand;
 import io.leasefs.cli.file.MakeDirectoryCommand;
 import io.leasefs.cli.file.MoveCommand;
@@ -61,6 +62,7 @@ public final class Main {
             RemoveCommand.class,
             TrashCommand.class,
             RetentionCommand.class,
+            HoldCommand.class,
             DiskUsageCommand.class,
             DiskFreeCommand.class,
             StatCommand.class,

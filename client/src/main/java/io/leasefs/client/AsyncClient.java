@@ -23,27 +23,36 @@ import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.CreateReadLink;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.EmptyTrash;
 import io.leasefs.protocol.wire.EmptyTrashResult;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.HoldPage;
 import io.leasefs.protocol.wire.ListTrash;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveryTicket;
+import io.leasefs.protocol.wire.RedeemReadLink;
+import io.leasefs.protocol.wire.RedeemedAccess;
 import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.RetentionStatus;
+import io.leasefs.protocol.wire.S3Credentials;
+import io.leasefs.protocol.wire.S3Signature;
+import io.leasefs.protocol.wire.SetHold;
+import io.leasefs.protocol.wire.SetModificationTime;
 import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -280,6 +289,67 @@ public final class AsyncClient {
                 path,
                 validPath -> metadata.callLeader(MetadataRequest.newBuilder().setRetentionPath(validPath))
                         .thenApply(MetadataResponse::getRetention));
+    }
+
+    public CompletableFuture<Void> setModificationTime(String path, long timeMillis) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(EditRequest.newBuilder()
+                        .setSetModificationTime(SetModificationTime.newBuilder()
+                                .setPath(validPath)
+                                .setTimeMillis(timeMillis))));
+    }
+
+    public CompletableFuture<Void> placeHold(String path, String reason) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(EditRequest.newBuilder()
+                        .setSetHold(SetHold.newBuilder()
+                                .setPath(validPath)
+                                .setIsHeld(true)
+                                .setReason(reason))));
+    }
+
+    public CompletableFuture<Void> liftHold(String path) {
+        return callWithPath(
+                path,
+                validPath -> applyEdit(
+                        EditRequest.newBuilder().setSetHold(SetHold.newBuilder().setPath(validPath))));
+    }
+
+    public CompletableFuture<HoldPage> listHoldPage(long startAfterInodeId) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setListHoldsAfterInodeId(startAfterInodeId))
+                .thenApply(MetadataResponse::getHoldPage);
+    }
+
+    public CompletableFuture<String> createReadLink(String path, Duration validity) {
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder()
+                                .setCreateReadLink(CreateReadLink.newBuilder()
+                                        .setPath(validPath)
+                                        .setValidityMillis(validity.toMillis())))
+                        .thenApply(MetadataResponse::getReadLink));
+    }
+
+    public CompletableFuture<Token> redeemReadLink(String link, String path) {
+        return callWithPath(
+                path,
+                validPath -> metadata.callLeader(MetadataRequest.newBuilder()
+                                .setRedeemReadLink(RedeemReadLink.newBuilder()
+                                        .setLink(link)
+                                        .setPath(validPath)))
+                        .thenApply(response -> Token.fromRedeemedAccess(response.getRedeemedAccess())));
+    }
+
+    public CompletableFuture<S3Credentials> getS3Credentials() {
+        return metadata.callLeader(MetadataRequest.newBuilder().setGetS3Credentials(Empty.getDefaultInstance()))
+                .thenApply(MetadataResponse::getS3Credentials);
+    }
+
+    public CompletableFuture<RedeemedAccess> redeemS3Signature(S3Signature signature) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setRedeemS3Signature(signature))
+                .thenApply(MetadataResponse::getRedeemedAccess);
     }
 
     private CompletableFuture<Long> purgeEntries(EmptyTrash request, long previousEntryCount) {

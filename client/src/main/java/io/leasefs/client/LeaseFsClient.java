@@ -9,14 +9,19 @@ import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.HoldPage;
+import io.leasefs.protocol.wire.RedeemedAccess;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.RetentionStatus;
+import io.leasefs.protocol.wire.S3Credentials;
+import io.leasefs.protocol.wire.S3Signature;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +182,49 @@ public final class LeaseFsClient implements Closeable {
     /** Returns the policy that applies to a path: its own, or that of its nearest ancestor with one. */
     public RetentionStatus getRetention(String path) throws IOException {
         return waitForResult(client.getRetention(path));
+    }
+
+    /** Sets the time that a status shows, until the path next changes. It has no effect on retention. */
+    public void setModificationTime(String path, long timeMillis) throws IOException {
+        waitForResult(client.setModificationTime(path, timeMillis));
+    }
+
+    /** Keeps a file, or all that is or will be below a directory, from being deleted, replaced, moved, reopened or expired. */
+    public void placeHold(String path, String reason) throws IOException {
+        waitForResult(client.placeHold(path, reason));
+    }
+
+    /** Lifts the legal hold of exactly this path. */
+    public void liftHold(String path) throws IOException {
+        waitForResult(client.liftHold(path));
+    }
+
+    /** Returns one page of the legal holds. {@code startAfterInodeId} is 0 for the first page. */
+    public HoldPage listHoldPage(long startAfterInodeId) throws IOException {
+        return waitForResult(client.listHoldPage(startAfterInodeId));
+    }
+
+    /** Returns URL-safe text that permits reading at and below {@code path}, until it expires or this token is revoked. */
+    public String createReadLink(String path, Duration validity) throws IOException {
+        return waitForResult(client.createReadLink(path, validity));
+    }
+
+    /**
+     * Returns a token for {@link #withToken} that lists and opens {@code path} for five minutes. A file that it opens at
+     * {@code path} can be read for a day. The call itself needs no token.
+     */
+    public Token redeemReadLink(String link, String path) throws IOException {
+        return waitForResult(client.redeemReadLink(link, path));
+    }
+
+    /** Returns the keys with which an S3 client reads what this token may read. */
+    public S3Credentials getS3Credentials() throws IOException {
+        return waitForResult(client.getS3Credentials());
+    }
+
+    /** Like {@link #redeemReadLink}, for the one object or listing that an S3 request names. */
+    public RedeemedAccess redeemS3Signature(S3Signature signature) throws IOException {
+        return waitForResult(client.redeemS3Signature(signature));
     }
 
     /** Revokes the lease of a file, if it has one, and returns whether the file has already been closed. */

@@ -19,6 +19,7 @@ import org.apache.hadoop.fs.contract.AbstractContractOpenTest;
 import org.apache.hadoop.fs.contract.AbstractContractRenameTest;
 import org.apache.hadoop.fs.contract.AbstractContractRootDirectoryTest;
 import org.apache.hadoop.fs.contract.AbstractContractSeekTest;
+import org.apache.hadoop.fs.contract.AbstractContractSetTimesTest;
 import org.apache.hadoop.fs.contract.AbstractContractUnbufferTest;
 import org.apache.hadoop.fs.contract.AbstractContractVectoredReadTest;
 import org.apache.hadoop.fs.contract.AbstractFSContract;
@@ -135,6 +136,14 @@ final class ContractTest {
 
     @Nested
     final class SeekSuite extends AbstractContractSeekTest {
+        @Override
+        protected AbstractFSContract createContract(Configuration configuration) {
+            return new LeaseFsContract(configuration);
+        }
+    }
+
+    @Nested
+    final class SetTimesSuite extends AbstractContractSetTimesTest {
         @Override
         protected AbstractFSContract createContract(Configuration configuration) {
             return new LeaseFsContract(configuration);

@@ -388,6 +388,19 @@ public class LeaseFsBaseFileSystem extends FileSystem {
         return Protocols.REPLICA_COUNT;
     }
 
+    /** Sets the modification time unless it is -1. LeaseFS stores no access time. */
+    @Override
+    public void setTimes(Path path, long modificationTimeMillis, long accessTimeMillis) throws IOException {
+        if (modificationTimeMillis == -1) {
+            getFileStatus(path);
+            return;
+        }
+        callWrite(path, pathName -> {
+            client.setModificationTime(pathName, modificationTimeMillis);
+            return true;
+        });
+    }
+
     /** Changes nothing, and returns whether {@code path} is a file that has this replica count. */
     @Override
     public boolean setReplication(Path path, short replication) throws IOException {

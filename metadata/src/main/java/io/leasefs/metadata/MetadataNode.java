@@ -3,6 +3,7 @@ package io.leasefs.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import io.leasefs.metadata.audit.FileAuditLog;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.overview.OverviewCollector;
@@ -89,6 +90,8 @@ public final class MetadataNode implements AutoCloseable {
                         .uncaughtExceptionHandler(exceptionHandler)
                         .factory());
         resources.register(workerPool::shutdownNow);
+        FileAuditLog auditLog =
+                resources.register(new FileAuditLog(config.dataDirectory().resolve("audit")));
         var loopPool = new EventLoopPool("metadata-loop", 1, exceptionHandler);
         resources.register(loopPool::close);
         EventLoop loop = loopPool.getLoops().getFirst();
@@ -105,7 +108,8 @@ public final class MetadataNode implements AutoCloseable {
                 network,
                 editLog,
                 config.settings(),
-                listener.credentials().createClusterSecrets());
+                listener.credentials().createClusterSecrets(),
+                auditLog);
         CompletableFuture.runAsync(server::start, loop).join();
         overviewCollector = new OverviewCollector(config.clusterId(), loop, network, server);
         overviewCollector.startListening();

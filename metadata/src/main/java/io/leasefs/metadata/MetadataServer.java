@@ -2,6 +2,8 @@ package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
+import io.leasefs.metadata.audit.AuditLog;
+import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
@@ -31,6 +33,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +61,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final EditLog editLog;
     private final MetadataSettings settings;
     private final AccessFilter accessFilter;
+    private final AuditLog auditLog;
+    private final Auditor auditor;
     private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
     private final ReportAcceptor reportAcceptor =
             new ReportAcceptor(connection -> getStorage().acceptConnection(connection));
@@ -73,13 +78,17 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             Network network,
             EditLog editLog,
             MetadataSettings settings,
-            ClusterSecrets secrets) {
+            ClusterSecrets secrets,
+            AuditLog auditLog) {
+        this.auditLog = auditLog;
+        this.auditor = new Auditor(auditLog, loop::getWallClockMillis);
         this.loop = loop;
         this.workerPool = workerPool;
         this.network = network;
         this.editLog = editLog;
         this.settings = settings;
-        this.accessFilter = new AccessFilter(secrets, this::getState, this::confirmState, this::handleRequest);
+        this.accessFilter = new AccessFilter(
+                secrets, auditor, loop::getWallClockMillis, this::getState, this::confirmState, this::handleRequest);
     }
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
@@ -104,7 +113,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     public void applyEntry(long index, ByteString data) throws IOException {
         StorageManager currentStorage = getStorage();
         LogEntry entry = LogEntry.parseFrom(data);
-        List<MetadataResponse> responses = state.applyEntry(index, entry);
+        List<MetadataResponse> responses = state.applyEntry(index, entry, auditor.observeEntry(state, entry));
         currentStorage.onEntryApplied();
         // A damaged image is never installed, and the member may then be refilled from the log alone.
         reportAcceptor.resumeAccepting();
@@ -200,6 +209,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             callback.accept(Responses.SUCCESS);
         } else if (request.getAdmin().getReadBackup().getOffset() != 0) {
             editLog.readBackupPart(request.getAdmin().getReadBackup(), callback);
+        } else if (request.getAdmin().hasReadAudit() && (serviceRefusal == null || !hasCreatedToken(request))) {
+            readAudit(request.getAdmin().getReadAudit(), callback);
         } else if (leader == null) {
             callback.accept(Responses.NOT_LEADER);
         } else if (request.hasAdmin() && serviceRefusal != null && hasCreatedToken(request)) {
@@ -220,6 +231,15 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     private boolean hasCreatedToken(MetadataRequest request) {
         return state.getTokens().findToken(Token.computeHash(request.getToken())) != null;
+    }
+
+    private void readAudit(ReadAudit request, Consumer<MetadataResponse> callback) {
+        auditLog.readPart(request)
+                .thenApply(
+                        part -> MetadataResponse.newBuilder().setAuditPart(part).build())
+                .exceptionally(error -> Responses.wrapFailure(LeaseFsException.createFailure(
+                        ErrorCode.IO_ERROR, "cannot read the audit log: %s", error.getMessage())))
+                .thenAcceptAsync(callback, loop);
     }
 
     private void startBackup(Leader currentLeader, ReadBackup request, Consumer<MetadataResponse> callback) {

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
             WaitUntilSafeCommand.class,
             TransferLeadershipCommand.class,
             SetMembersCommand.class,
+            AuditCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             AdminCommand.ResumeExpiryCommand.class,

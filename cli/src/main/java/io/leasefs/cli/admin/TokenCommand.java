@@ -40,7 +40,8 @@ final class TokenCommand {
                 paramLabel = "PERMISSION",
                 split = ",",
                 required = true,
-                description = "Any of read, write and admin. Write does not include read; admin includes both.")
+                description =
+                        "Any of read, record, write and admin. Record adds files but cannot delete, move or overwrite one. Write includes record, but not read. Admin includes all.")
         Set<Permission> permissions;
 
         @Option(
@@ -78,6 +79,7 @@ final class TokenCommand {
             for (TokenRecord token : client.listTokens()) {
                 String permissions = Stream.of(Permission.values())
                         .filter(permission -> permission.isHeldBy(token))
+                        .filter(permission -> permission != Permission.RECORD || token.getCanRecord())
                         .map(Permission::toString)
                         .collect(joining(","));
                 rows.add(List.of(token.getName(), permissions, String.join(" ", token.getPathPrefixesList())));

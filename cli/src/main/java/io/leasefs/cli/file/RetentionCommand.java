@@ -90,6 +90,9 @@ public final class RetentionCommand {
             if (!status.getDirectoryPath().isEmpty()) {
                 fields.put("directory", status.getDirectoryPath());
             }
+            if (status.getIsHeld()) {
+                fields.put("legal_hold", true);
+            }
             if (status.hasRemainingMillis()) {
                 fields.put("expires_in", Durations.formatRounded(status.getRemainingMillis()));
             }

@@ -43,6 +43,13 @@ final class ResponseValidator {
                 response.hasTokenPage()
                         && (response.getTokenPage().getTokensCount() > 0
                                 || !response.getTokenPage().getHasMore());
+            case LIST_HOLDS_AFTER_INODE_ID ->
+                response.hasHoldPage()
+                        && (response.getHoldPage().getHoldsCount() > 0
+                                || !response.getHoldPage().getHasMore());
+            case CREATE_READ_LINK -> response.hasReadLink();
+            case GET_S3_CREDENTIALS -> response.hasS3Credentials();
+            case REDEEM_READ_LINK, REDEEM_S3_SIGNATURE -> response.hasRedeemedAccess();
             case GET_STATUS -> response.hasClusterStatus();
             case PING, RENEW_SESSION_ID, CLOSE_SESSION_ID, REPORT_BAD_REPLICA, ADMIN, BODY_NOT_SET -> true;
         };

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.access;
 
+import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
@@ -7,6 +8,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.GrantSigner;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.AccessGrant.Scope;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -15,7 +17,9 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RedeemedAccess;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +33,14 @@ public final class AccessFilter {
     private final AuthorizedRequestHandler requestHandler;
     private final Authorizer authorizer;
     private final GrantSigner grantSigner;
+    private final Delegations delegations;
+    private final Auditor auditor;
 
     /** {@code stateConfirmer} calls back with a success once the state is known to hold every committed edit. */
     public AccessFilter(
             ClusterSecrets secrets,
+            Auditor auditor,
+            LongSupplier wallClock,
             Supplier<MetadataState> stateSupplier,
             Consumer<Consumer<MetadataResponse>> stateConfirmer,
             AuthorizedRequestHandler requestHandler) {
@@ -41,6 +49,8 @@ public final class AccessFilter {
         this.requestHandler = requestHandler;
         this.authorizer = new Authorizer(secrets.rootTokenHash());
         this.grantSigner = secrets.grantSigner();
+        this.auditor = auditor;
+        this.delegations = new Delegations(secrets, wallClock);
     }
 
     /** Answers a request that arrived on {@code connection} exactly once, inline or later. */
@@ -54,6 +64,11 @@ public final class AccessFilter {
             requestHandler.handleRequest(connection, request, callback);
             return;
         }
+        if (request.hasRedeemReadLink() || request.hasRedeemS3Signature()) {
+            stateConfirmer.accept(confirmation ->
+                    callback.accept(confirmation.hasFailure() ? confirmation : redeemSignature(connection, request)));
+            return;
+        }
         Failure refusal = tryForwardRequest(connection, request, callback);
         if (refusal == null) {
             return;
@@ -64,6 +79,10 @@ public final class AccessFilter {
                     ? addRefusal(confirmation.getFailure(), refusal)
                     : tryForwardRequest(connection, request, callback);
             if (finalFailure != null) {
+                TokenEntry token = authorizer.findToken(stateSupplier.get(), request.getToken());
+                if (token != null) {
+                    auditor.recordRefusal(stateSupplier.get(), token.record().getName(), request, finalFailure);
+                }
                 callback.accept(Responses.wrapFailure(finalFailure));
             }
         });
@@ -74,7 +93,9 @@ public final class AccessFilter {
             Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         TokenEntry token;
         try {
-            token = authorizer.authenticateRequest(stateSupplier.get(), request);
+            token = Delegations.isDelegation(request.getToken())
+                    ? delegations.authenticateRequest(stateSupplier.get(), request)
+                    : authorizer.authenticateRequest(stateSupplier.get(), request);
             connection.markAuthenticated();
             Authorizer.authorizeRequest(stateSupplier.get(), token, request);
         } catch (LeaseFsException error) {
@@ -85,12 +106,50 @@ public final class AccessFilter {
             LogPosition position = stateSupplier.get().getAppliedPosition();
             requestHandler.handleRequest(
                     connection, request, response -> callback.accept(addGrant(request, response, position)));
+        } else if (request.hasCreateReadLink() || request.hasGetS3Credentials()) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    response -> callback.accept(response.hasFailure() ? response : createCredentials(token, request)));
+        } else if (request.hasAdmin()) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    auditor.observeCommand(stateSupplier.get(), token.record().getName(), request.getAdmin())
+                            .andThen(callback));
         } else if (request.hasGetStatus() && !(token.record().getCanRead() && token.coversAllPaths())) {
             requestHandler.handleRequest(connection, request, response -> callback.accept(restrictStatus(response)));
         } else {
             requestHandler.handleRequest(connection, request, callback);
         }
         return null;
+    }
+
+    private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {
+        MetadataState state = stateSupplier.get();
+        try {
+            Authorizer.checkPermission(token, Permission.READ);
+            MetadataResponse.Builder response = MetadataResponse.newBuilder();
+            return request.hasCreateReadLink()
+                    ? response.setReadLink(delegations.createLink(state, token, request.getCreateReadLink()))
+                            .build()
+                    : response.setS3Credentials(delegations.createS3Credentials(state, token))
+                            .build();
+        } catch (LeaseFsException error) {
+            return Responses.wrapFailure(error.getFailure());
+        }
+    }
+
+    private MetadataResponse redeemSignature(Connection<?> connection, MetadataRequest request) {
+        try {
+            RedeemedAccess access = request.hasRedeemReadLink()
+                    ? delegations.redeemLink(stateSupplier.get(), request.getRedeemReadLink())
+                    : delegations.redeemS3Signature(stateSupplier.get(), request.getRedeemS3Signature());
+            connection.markAuthenticated();
+            return MetadataResponse.newBuilder().setRedeemedAccess(access).build();
+        } catch (LeaseFsException error) {
+            return Responses.wrapFailure(error.getFailure());
+        }
     }
 
     private MetadataResponse addGrant(MetadataRequest request, MetadataResponse response, LogPosition position) {

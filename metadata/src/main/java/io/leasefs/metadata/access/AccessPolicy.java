@@ -2,6 +2,7 @@ package io.leasefs.metadata.access;
 
 import static io.leasefs.protocol.security.Permission.ADMIN;
 import static io.leasefs.protocol.security.Permission.READ;
+import static io.leasefs.protocol.security.Permission.RECORD;
 import static io.leasefs.protocol.security.Permission.WRITE;
 
 import io.leasefs.metadata.access.Access.ToFile;
@@ -43,7 +44,11 @@ public final class AccessPolicy {
             case ALLOCATE -> List.of(new ToLease(request.getAllocate().getLease()));
             case REPORT_BAD_REPLICA ->
                 List.of(new ToFile(READ, request.getReportBadReplica().getFileId()));
-            case ADMIN, LIST_TOKENS_AFTER_NAME -> ADMINISTRATOR;
+            case CREATE_READ_LINK ->
+                List.of(new ToPath(READ, request.getCreateReadLink().getPath()));
+            // A signature is checked against the token's permissions when it is redeemed.
+            case GET_S3_CREDENTIALS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE -> ANY_TOKEN;
+            case ADMIN, LIST_TOKENS_AFTER_NAME, LIST_HOLDS_AFTER_INODE_ID -> ADMINISTRATOR;
             case BODY_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known type");
         };
@@ -54,24 +59,32 @@ public final class AccessPolicy {
         Access session = new ToSession(edit.getSessionId());
         return switch (edit.getOperationCase()) {
             case MAKE_DIRECTORY ->
-                List.of(session, new ToPath(WRITE, edit.getMakeDirectory().getPath()));
-            case CREATE -> List.of(session, new ToPath(WRITE, edit.getCreate().getPath()));
-            case APPEND_PATH -> List.of(session, new ToPath(WRITE, edit.getAppendPath()));
+                List.of(session, new ToPath(RECORD, edit.getMakeDirectory().getPath()));
+            case CREATE ->
+                List.of(
+                        session,
+                        new ToPath(
+                                edit.getCreate().getOverwrite()
+                                                && !edit.getCreate().getReplaceManifest()
+                                        ? WRITE
+                                        : RECORD,
+                                edit.getCreate().getPath()));
+            case APPEND_PATH -> List.of(session, new ToPath(RECORD, edit.getAppendPath()));
             case FENCE_UPLOAD ->
                 List.of(
                         session,
-                        new ToPath(WRITE, edit.getFenceUpload().getUpload().getPath()));
+                        new ToPath(RECORD, edit.getFenceUpload().getUpload().getPath()));
             case RESUME_UPLOAD ->
                 List.of(
                         session,
-                        new ToPath(WRITE, edit.getResumeUpload().getUpload().getPath()));
+                        new ToPath(RECORD, edit.getResumeUpload().getUpload().getPath()));
             case RENAME ->
                 List.of(
                         session,
                         new ToPath(WRITE, edit.getRename().getSourcePath()),
                         new ToPath(WRITE, edit.getRename().getTargetPath()));
             case DELETE -> List.of(session, new ToPath(WRITE, edit.getDelete().getPath()));
-            case RECOVER_PATH -> List.of(session, new ToPath(WRITE, edit.getRecoverPath()));
+            case RECOVER_PATH -> List.of(session, new ToPath(RECORD, edit.getRecoverPath()));
             case RESTORE ->
                 List.of(
                         session,
@@ -81,6 +94,10 @@ public final class AccessPolicy {
                 List.of(session, new ToPath(WRITE, edit.getEmptyTrash().getPath()));
             case SET_RETENTION ->
                 List.of(session, new ToPath(ADMIN, edit.getSetRetention().getPath()));
+            case SET_HOLD ->
+                List.of(session, new ToPath(ADMIN, edit.getSetHold().getPath()));
+            case SET_MODIFICATION_TIME ->
+                List.of(session, new ToPath(WRITE, edit.getSetModificationTime().getPath()));
             // The state machine checks that the session holds the lease.
             case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of(session);
             case OPERATION_NOT_SET ->

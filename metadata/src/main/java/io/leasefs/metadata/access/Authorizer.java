@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks tokens and their {@link Access} against the applied state. */
 final class Authorizer {
     /** Its empty hash is the owner of the root token's sessions. */
-    private static final TokenEntry ROOT_TOKEN = new TokenEntry(
+    static final TokenEntry ROOT_TOKEN = new TokenEntry(
             Permission.createRecord(
                     TokenTable.ROOT_TOKEN_NAME, ByteString.EMPTY, Set.of(Permission.ADMIN), List.of("/")),
             List.of(FilePath.ROOT));
@@ -46,12 +46,16 @@ final class Authorizer {
                     "the token is %s",
                     request.getToken().isEmpty() ? "missing or malformed" : "unknown or revoked");
         }
+        checkNotSuspended(state, token);
+        return token;
+    }
+
+    static void checkNotSuspended(MetadataState state, TokenEntry token) throws LeaseFsException {
         if (state.getMaintenance().getAreTokensSuspended() && !token.equals(ROOT_TOKEN)) {
             throw LeaseFsException.create(
                     ErrorCode.UNAUTHENTICATED,
                     "after a loss of metadata only the root token is accepted, until `leasefs admin token resume`");
         }
-        return token;
     }
 
     static void authorizeRequest(MetadataState state, TokenEntry token, MetadataRequest request)
@@ -102,7 +106,7 @@ final class Authorizer {
         }
     }
 
-    private static void checkPermission(TokenEntry token, Permission permission) throws LeaseFsException {
+    static void checkPermission(TokenEntry token, Permission permission) throws LeaseFsException {
         if (!permission.isHeldBy(token.record())) {
             throw createDenial(token, "lacks the " + permission + " permission");
         }
@@ -119,18 +123,19 @@ final class Authorizer {
         if (token.coversAllPaths()) {
             return;
         }
-        FileInode file = state.getNamespace().findLiveFile(fileId);
-        if (file == null) {
-            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", fileId);
-        }
-        FilePath path = findPath(state.getNamespace(), file);
+        FilePath path = findFilePath(state, fileId);
         if (path == null || !token.coversPath(path)) {
             throw createDenial(token, "does not cover file " + fileId);
         }
     }
 
     /** Returns null for a file that is not linked below the root. */
-    private static @Nullable FilePath findPath(Namespace namespace, FileInode file) {
+    static @Nullable FilePath findFilePath(MetadataState state, long fileId) throws LeaseFsException {
+        Namespace namespace = state.getNamespace();
+        FileInode file = namespace.findLiveFile(fileId);
+        if (file == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", fileId);
+        }
         var names = new ArrayDeque<String>();
         Inode ancestor = file;
         for (; ancestor.parentId() > 0; ancestor = namespace.getInode(ancestor.parentId())) {

@@ -48,15 +48,19 @@ final class RetentionScanner {
                     break;
                 }
             }
-            long periodMillis =
-                    namespace.findInode(directoryId) instanceof DirectoryInode directory && namespace.isLive(directory)
-                            ? directory.retentionMillis()
-                            : Retention.INHERITED;
+            long periodMillis = namespace.findInode(directoryId) instanceof DirectoryInode directory
+                            && namespace.isLive(directory)
+                            && !namespace.getHolds().isHeld(directory)
+                    ? directory.retentionMillis()
+                    : Retention.INHERITED;
             if (periodMillis == Retention.INHERITED || periodMillis == Retention.FOREVER || cursor.isFinished()) {
                 cursor = null;
                 continue;
             }
             stepCount += cursor.visitInodes(Math.min(STEPS_PER_BATCH, MAX_FILES_PER_CALL - fileIds.size()), inode -> {
+                if (namespace.getHolds().hasOwnHold(inode)) {
+                    return false;
+                }
                 if (inode instanceof FileInode file && Retention.hasExpired(file, periodMillis, clockMillis)) {
                     if (budget.tryAdmitFile(file, directoryId)) {
                         fileIds.add(file.id());

@@ -95,7 +95,8 @@ public final class FileEditor {
         return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null));
     }
 
-    LeaseGrant grantLease(FileInode closedFile, Lease lease) {
+    LeaseGrant grantLease(FileInode closedFile, Lease lease) throws LeaseFsException {
+        namespace.getHolds().checkNotHeld(closedFile);
         return createGrant(startEpoch(closedFile, lease));
     }
 

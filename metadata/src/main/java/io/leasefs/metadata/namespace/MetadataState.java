@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.HoldRecord;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SessionGrant;
@@ -50,6 +51,7 @@ public final class MetadataState {
     private long appliedIndex;
     private Maintenance maintenance;
     private boolean isLogFormatCurrent;
+    private List<HoldRecord> holdsToLoad;
 
     /** Starts to load an image. {@link #linkBlock}, {@link #loadBlock} and {@link #finishLoading} complete the state. */
     public MetadataState(ImageHeader header) {
@@ -69,6 +71,8 @@ public final class MetadataState {
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
         header.getTokensList().forEach(tokens::loadToken);
+        tokens.setSigningSalt(header.getSigningSalt());
+        holdsToLoad = header.getHoldsList();
     }
 
     /** Returns the state before the first entry: an empty root directory. */
@@ -98,6 +102,8 @@ public final class MetadataState {
                         && root.parentId() == Inode.NO_PARENT_ID,
                 "the root is not a directory without a parent");
         namespaceLoader.finishLoading();
+        holdsToLoad.forEach(namespace.getHolds()::addHold);
+        holdsToLoad = List.of();
     }
 
     public StateSnapshot takeSnapshot() {
@@ -126,6 +132,8 @@ public final class MetadataState {
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
                 .addAllTokens(tokens.listTokens(""))
+                .setSigningSalt(tokens.getSigningSalt())
+                .addAllHolds(namespace.getHolds().getHolds())
                 .build();
         return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());
     }
@@ -184,6 +192,15 @@ public final class MetadataState {
         return tokens;
     }
 
+    /** Returns the name of the token that opened an existing session. */
+    public String getOwnerName(long sessionId) {
+        try {
+            return tokens.getOwnerName(sessions.getOwnerTokenHash(sessionId));
+        } catch (LeaseFsException error) {
+            throw new IllegalArgumentException(error);
+        }
+    }
+
     public ChunkServerTable getChunkServers() {
         return chunkServers;
     }
@@ -202,6 +219,10 @@ public final class MetadataState {
      * @throws IOException if a later release wrote the entry
      */
     public List<MetadataResponse> applyEntry(long index, LogEntry entry) throws IOException {
+        return applyEntry(index, entry, EditObserver.NONE);
+    }
+
+    public List<MetadataResponse> applyEntry(long index, LogEntry entry, EditObserver observer) throws IOException {
         int version = entry.getFormatVersion();
         if (version != LogFormat.CURRENT_VERSION && version != LogFormat.PREVIOUS_VERSION) {
             throw new IOException("log entry %d has format version %d, expected %d or %d"
@@ -215,7 +236,10 @@ public final class MetadataState {
             try {
                 // A leader of the previous version logs the fields of a later client without knowing them.
                 responses.add(applyEdit(
-                        isLogFormatCurrent ? edit : LogFormat.convertToPreviousVersion(edit), entry.getTimeMillis()));
+                        isLogFormatCurrent ? edit : LogFormat.convertToPreviousVersion(edit),
+                        entry.getTimeMillis(),
+                        responses.size(),
+                        observer));
             } catch (LeaseFsException error) {
                 responses.add(createResponse(error));
             }
@@ -223,15 +247,24 @@ public final class MetadataState {
         return responses;
     }
 
-    private MetadataResponse applyEdit(Edit edit, long timeMillis) throws IOException {
+    private MetadataResponse applyEdit(Edit edit, long timeMillis, int editIndex, EditObserver observer)
+            throws IOException {
         switch (edit.getOperationCase()) {
             case CLIENT_EDIT -> {
                 return sessions.applyOnce(edit.getClientEdit(), () -> {
+                    long lastEntryId = namespace.getTrash().getLastEntryId();
+                    MetadataResponse response;
                     try {
-                        return applyClientEdit(edit.getClientEdit(), timeMillis);
+                        response = applyClientEdit(edit.getClientEdit(), timeMillis);
                     } catch (LeaseFsException error) {
-                        return createResponse(error);
+                        response = createResponse(error);
                     }
+                    observer.onEditApplied(
+                            editIndex,
+                            edit.getClientEdit(),
+                            response,
+                            namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
+                    return response;
                 });
             }
             case OPEN_SESSION -> {
@@ -245,6 +278,7 @@ public final class MetadataState {
             }
             case END_SESSION_ID -> endSession(edit.getEndSessionId());
             case CREATE_TOKEN -> tokens.createToken(edit.getCreateToken());
+            case SIGNING_SALT -> tokens.setSigningSalt(edit.getSigningSalt());
             case REVOKE_TOKEN_HASH -> revokeToken(edit.getRevokeTokenHash());
             case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
             case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
@@ -316,6 +350,11 @@ public final class MetadataState {
                         EditResult.newBuilder().setEmptyTrash(trashEditor.emptyTrash(request.getEmptyTrash())));
             }
             case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
+            case SET_HOLD -> namespace.getHolds().setHold(request.getSetHold(), getOwnerName(sessionId), timeMillis);
+            case SET_MODIFICATION_TIME ->
+                namespace.setModificationTime(
+                        FilePath.parse(request.getSetModificationTime().getPath()),
+                        request.getSetModificationTime().getTimeMillis());
             case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
             case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
             case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);

@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.Precondition;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Supplier;
@@ -31,11 +32,16 @@ public final class Namespace {
     /** A delete reclaims this many inodes at once, so that a small tree needs no further edit. */
     private static final int INLINE_RECLAIM_COUNT = 64;
 
+    private static final long MAX_MODIFICATION_TIME_MILLIS =
+            Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+
     private final InodeTable inodes = new InodeTable();
     private final LongAVLTreeSet detachedDirectoryIds = new LongAVLTreeSet();
     private final LongAVLTreeSet policyDirectoryIds = new LongAVLTreeSet();
     private final TrashIndex trash = new TrashIndex();
     private final SubtreeCounts policyCounts = new SubtreeCounts(this::getInode);
+    private final SubtreeCounts holdCounts = new SubtreeCounts(this::getInode);
+    private final HoldTable holds = new HoldTable(this, holdCounts);
     private final IdAllocator idAllocator;
     private final StateListener listener;
     private final Supplier<TrashEditor> trashEditor;
@@ -87,6 +93,10 @@ public final class Namespace {
         return inodes.findInode(id);
     }
 
+    public HoldTable getHolds() {
+        return holds;
+    }
+
     public TrashIndex getTrash() {
         return trash;
     }
@@ -116,13 +126,18 @@ public final class Namespace {
         return requireNonNull(inodes.findInode(id));
     }
 
-    public Inode resolvePath(FilePath path) throws LeaseFsException {
+    public @Nullable Inode findPath(FilePath path) {
         Inode inode = getInode(Inode.ROOT_ID);
         for (String name : path.names()) {
             inode = inode instanceof DirectoryInode directory ? findChild(directory, name) : null;
-            if (inode == null) {
-                throw LeaseFsException.create(NOT_FOUND, "%s does not exist", path);
-            }
+        }
+        return inode;
+    }
+
+    public Inode resolvePath(FilePath path) throws LeaseFsException {
+        Inode inode = findPath(path);
+        if (inode == null) {
+            throw LeaseFsException.create(NOT_FOUND, "%s does not exist", path);
         }
         return inode;
     }
@@ -183,6 +198,9 @@ public final class Namespace {
         }
         if (target.inode() instanceof DirectoryInode) {
             throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
+        }
+        if (target.inode() != null) {
+            holds.checkNotHeld(target.inode());
         }
         return target;
     }
@@ -248,6 +266,7 @@ public final class Namespace {
         if (source instanceof DirectoryInode && targetPath.startsWith(sourcePath)) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "cannot move %s into itself, %s", sourcePath, targetPath);
         }
+        holds.checkNotHeld(source);
         Target target = findTarget(targetPath, false);
         if (target.inode() != null) {
             if (!overwrite) {
@@ -279,6 +298,7 @@ public final class Namespace {
         if (path.isRoot()) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "the root directory cannot be deleted");
         }
+        holds.checkNotHeld(inode);
         if (cause != null
                 && !(inode instanceof DirectoryInode directory
                         && directory.childIds().isEmpty())) {
@@ -288,6 +308,20 @@ public final class Namespace {
         removeChild(inode, timeMillis);
         discardInode(inode);
         reclaimInodes(INLINE_RECLAIM_COUNT);
+    }
+
+    void setModificationTime(FilePath path, long timeMillis) throws LeaseFsException {
+        if (timeMillis < 0 || timeMillis > MAX_MODIFICATION_TIME_MILLIS) {
+            throw LeaseFsException.create(
+                    INVALID_ARGUMENT, "time_millis %d is not within the years 1970 to 9999", timeMillis);
+        }
+        Inode inode = resolvePath(path);
+        holds.checkNotHeld(inode);
+        if (inode instanceof FileInode file) {
+            putFile(file.withContent(timeMillis, file.flushPoint(), file.extents(), file.lease()));
+        } else {
+            inodes.putInode(((DirectoryInode) inode).withModificationTime(timeMillis));
+        }
     }
 
     void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {

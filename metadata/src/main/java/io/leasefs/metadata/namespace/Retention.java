@@ -36,17 +36,18 @@ public final class Retention {
     public RetentionStatus describeRetention(FilePath path, long clockMillis) throws LeaseFsException {
         Inode inode = namespace.resolvePath(path);
         DirectoryInode directory = findPolicyDirectory(inode);
-        if (directory == null) {
-            return RetentionStatus.getDefaultInstance();
-        }
         RetentionStatus.Builder status =
-                RetentionStatus.newBuilder().setDirectoryPath(namespace.describeInode(directory));
+                RetentionStatus.newBuilder().setIsHeld(namespace.getHolds().isHeld(inode));
+        if (directory == null) {
+            return status.build();
+        }
+        status.setDirectoryPath(namespace.describeInode(directory));
         long periodMillis = directory.retentionMillis();
         if (periodMillis == FOREVER) {
             return status.setPolicy(RetentionPolicy.newBuilder().setKeepsForever(true))
                     .build();
         }
-        if (inode instanceof FileInode file && !file.isOpen()) {
+        if (inode instanceof FileInode file && !file.isOpen() && !status.getIsHeld()) {
             status.setRemainingMillis(Math.max(0, file.retentionStartMillis() + periodMillis - clockMillis));
         }
         return status.setPolicy(RetentionPolicy.newBuilder().setPeriodMillis(periodMillis))
@@ -73,13 +74,14 @@ public final class Retention {
                 .addMarks(directory.id(), Long.signum(retentionMillis) - Long.signum(directory.retentionMillis()));
     }
 
-    /** Skips the candidates that were reopened, moved, deleted or given a longer period after the leader chose them. */
+    /** Skips the candidates that were reopened, moved, deleted, held or given a longer period after the leader chose them. */
     void expireFiles(List<Long> fileIds, long timeMillis) {
         for (long fileId : fileIds) {
             FileInode file = namespace.findLiveFile(fileId);
             DirectoryInode directory = file == null ? null : findPolicyDirectory(file);
             if (file != null
                     && directory != null
+                    && !namespace.getHolds().isHeld(file)
                     && hasExpired(file, directory.retentionMillis(), namespace.getExpiryClockMillis())) {
                 namespace.moveToTrash(file, getRestorablePath(file), DeletionCause.EXPIRED, timeMillis);
             }

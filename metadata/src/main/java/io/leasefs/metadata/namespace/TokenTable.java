@@ -54,11 +54,34 @@ public final class TokenTable {
     private final NavigableMap<String, TokenRecord> recordsByName = new TreeMap<>();
     private final Map<ByteString, TokenEntry> entriesByHash = new HashMap<>();
     private long totalBytes;
+    private ByteString signingSalt = ByteString.EMPTY;
 
     TokenTable() {}
 
     public @Nullable TokenEntry findToken(ByteString secretHash) {
         return entriesByHash.get(secretHash);
+    }
+
+    public @Nullable TokenEntry findTokenByName(String name) {
+        TokenRecord record = recordsByName.get(name);
+        return record == null ? null : findToken(record.getSecretHash());
+    }
+
+    /** Returns the name of the token that owns a session. */
+    String getOwnerName(ByteString ownerTokenHash) {
+        TokenEntry entry = entriesByHash.get(ownerTokenHash);
+        return entry == null ? ROOT_TOKEN_NAME : entry.record().getName();
+    }
+
+    /** Returns the random input of all signing keys, which is empty until the first one is needed. */
+    public ByteString getSigningSalt() {
+        return signingSalt;
+    }
+
+    void setSigningSalt(ByteString salt) {
+        if (signingSalt.isEmpty()) {
+            signingSalt = salt;
+        }
     }
 
     /** Returns whether the owner of a session has the admin permission. */
@@ -87,7 +110,9 @@ public final class TokenTable {
         checkRecord(
                 record.getPathPrefixesCount() >= 1 && record.getPathPrefixesCount() <= MAX_PREFIX_COUNT,
                 "a token has 1 to " + MAX_PREFIX_COUNT + " path prefixes");
-        checkRecord(record.getCanRead() || record.getCanWrite(), "a token needs at least one permission");
+        checkRecord(
+                record.getCanRead() || record.getCanWrite() || record.getCanRecord(),
+                "a token needs at least one permission");
         checkRecord(
                 !record.getCanAdminister()
                         || (record.getCanRead()

@@ -99,6 +99,13 @@ public final class TrashIndex {
         return treesBySize.isEmpty() ? null : treesBySize.last();
     }
 
+    /** Returns the path of the newest entry, if it follows {@code entryId} and its file was overwritten. */
+    @Nullable
+    String findOverwrittenPathAfter(long entryId) {
+        TrashEntry entry = getLastEntryId() > entryId ? findEntry(getLastEntryId()) : null;
+        return entry != null && entry.cause() == DeletionCause.OVERWRITTEN ? entry.name() : null;
+    }
+
     long getLastEntryId() {
         return entriesById.isEmpty() ? 0 : entriesById.lastLongKey();
     }

@@ -49,6 +49,9 @@ final class EditValidator {
                 List.of(request.getRestore().getPath(), request.getRestore().getTargetPath());
             case EMPTY_TRASH -> List.of(request.getEmptyTrash().getPath());
             case SET_RETENTION -> List.of(request.getSetRetention().getPath());
+            case SET_HOLD -> List.of(request.getSetHold().getPath());
+            case SET_MODIFICATION_TIME ->
+                List.of(request.getSetModificationTime().getPath());
             case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");

@@ -13,6 +13,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
@@ -97,7 +98,13 @@ final class RequestHandler {
             case LIST_TOKENS_AFTER_NAME ->
                 answerRead(
                         caller, response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
-            case GET_STATUS, BODY_NOT_SET ->
+            case LIST_HOLDS_AFTER_INODE_ID ->
+                answerRead(
+                        caller,
+                        response -> response.setHoldPage(
+                                state.getNamespace().getHolds().listHolds(request.getListHoldsAfterInodeId())));
+            case CREATE_READ_LINK, GET_S3_CREDENTIALS -> prepareSigning(caller);
+            case GET_STATUS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
         }
@@ -110,6 +117,19 @@ final class RequestHandler {
                         .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(token))
                         .build(),
                 response -> callback.accept(addSessionSettings(response)));
+    }
+
+    /** Succeeds once the state has a signing salt. The access filter then signs. */
+    private void prepareSigning(Caller caller) {
+        if (state.getTokens().getSigningSalt().isEmpty()) {
+            editBatcher.proposeEdit(
+                    Edit.newBuilder()
+                            .setSigningSalt(Token.generateToken().computeHash())
+                            .build(),
+                    caller.callback());
+        } else {
+            answerRead(caller, response -> response);
+        }
     }
 
     private void renewSession(long sessionId, Caller caller) {

@@ -78,7 +78,12 @@ final class AdminCommands {
                     scope.proposeEdit(Edit.newBuilder().setResumeTokens(Empty.getDefaultInstance()), callback);
                 case RESUME_EXPIRY ->
                     scope.proposeEdit(Edit.newBuilder().setResumeExpiry(Empty.getDefaultInstance()), callback);
-                case READ_BACKUP, TRANSFER_LEADERSHIP_ADDRESS, SET_MEMBERS, OVERRIDE_VOTE_GATE, COMMAND_NOT_SET ->
+                case READ_BACKUP,
+                        READ_AUDIT,
+                        TRANSFER_LEADERSHIP_ADDRESS,
+                        SET_MEMBERS,
+                        OVERRIDE_VOTE_GATE,
+                        COMMAND_NOT_SET ->
                     throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
             }
         } catch (LeaseFsException error) {

@@ -1,14 +1,25 @@
 package io.leasefs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.RetentionPolicy;
+import io.leasefs.protocol.wire.SetHold;
+import io.leasefs.protocol.wire.SetRetention;
+import io.leasefs.protocol.wire.TokenRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LogFormatTest {
@@ -35,5 +46,50 @@ class LogFormatTest {
                 .setFormatVersion(version)
                 .addEdits(Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()))
                 .build();
+    }
+
+    @Test
+    void appliesPreviousVersionWithoutCurrentFields() throws IOException {
+        TokenRecord token = Permission.createRecord(
+                "camera",
+                Token.generateToken().computeHash(),
+                Set.of(Permission.READ, Permission.RECORD),
+                List.of("/"));
+        Edit.Builder edit = Edit.newBuilder().setCreateToken(token);
+        TokenRecord previousToken = token.toBuilder().clearCanRecord().build();
+        assertThat(LogFormat.needsCurrentVersion(edit.build())).isTrue();
+        assertThat(LogFormat.needsCurrentVersion(
+                        Edit.newBuilder().setCreateToken(previousToken).build()))
+                .isFalse();
+
+        var driver = new StateDriver(LogFormat.PREVIOUS_VERSION);
+        driver.applyEdit(edit);
+        assertThat(driver.getState().getTokens().listTokens("")).containsExactly(previousToken);
+    }
+
+    @Test
+    void keepsHoldsAndPoliciesOfDescendantsAcrossAnImage() throws IOException {
+        var driver = new StateDriver();
+        driver.createFile("/held/a/file", 0);
+        driver.createFile("/kept/a/file", 0);
+        driver.applyRequest(EditRequest.newBuilder()
+                .setSetHold(SetHold.newBuilder().setPath("/held/a/file").setIsHeld(true)));
+        driver.applyRequest(EditRequest.newBuilder()
+                .setSetRetention(SetRetention.newBuilder()
+                        .setPath("/kept/a")
+                        .setPolicy(RetentionPolicy.newBuilder().setKeepsForever(true))));
+        driver.reloadState();
+
+        assertThat(driver.applyRequest(createDelete("/held")).getFailure().getMessage())
+                .contains("legal hold");
+        assertThatThrownBy(() -> driver.getState()
+                        .getRetentionGuard()
+                        .checkEdit(createDelete("/kept").build()))
+                .hasMessageContaining("retention policy");
+    }
+
+    private static EditRequest.Builder createDelete(String path) {
+        return EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath(path).setRecursive(true));
     }
 }

@@ -47,6 +47,13 @@ public final class GrantSigner {
         return signGrant(create.getFileId(), create.getGrant().toBuilder().setScope(Scope.FORWARD));
     }
 
+    /** Returns a secret that depends on the cluster key and {@code input}. No grant has the same signed bytes. */
+    public byte[] deriveKey(ByteString input) {
+        return threadMac
+                .get()
+                .doFinal(Hashing.sha512().hashBytes(input.toByteArray()).asBytes());
+    }
+
     public boolean isAuthentic(AccessGrant grant, long fileId) {
         return MessageDigest.isEqual(
                 computeSignature(fileId, grant), grant.getSignature().toByteArray());

@@ -10,7 +10,9 @@ import java.util.Set;
 public enum Permission {
     /** List directories and read files. */
     READ,
-    /** Create, append, rename, delete and recover. It does not include {@link #READ}. */
+    /** Create, append and recover, and replace HLS and DASH manifests. It destroys no recording. */
+    RECORD,
+    /** {@link #RECORD}, and also overwrite, rename and delete. It does not include {@link #READ}. */
     WRITE,
     /** Run operator commands and manage tokens. It includes the other permissions, and needs the prefix "/". */
     ADMIN;
@@ -25,12 +27,14 @@ public enum Permission {
                 .setCanRead(isAdmin || permissions.contains(READ))
                 .setCanWrite(isAdmin || permissions.contains(WRITE))
                 .setCanAdminister(isAdmin)
+                .setCanRecord(permissions.contains(RECORD) && !isAdmin && !permissions.contains(WRITE))
                 .build();
     }
 
     public boolean isHeldBy(TokenRecord token) {
         return switch (this) {
             case READ -> token.getCanRead();
+            case RECORD -> token.getCanRecord() || token.getCanWrite();
             case WRITE -> token.getCanWrite();
             case ADMIN -> token.getCanAdminister();
         };

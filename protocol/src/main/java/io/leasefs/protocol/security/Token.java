@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.wire.RedeemedAccess;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -45,6 +46,11 @@ public final class Token {
     /** Wraps untrusted text. Text that does not have the syntax of a token yields {@link #NONE}. */
     public static Token fromText(String text) {
         return SYNTAX.matcher(text).matches() ? new Token(ByteString.copyFrom(text, UTF_8)) : NONE;
+    }
+
+    /** Wraps what the leader returned for a signed link or an S3 signature. */
+    public static Token fromRedeemedAccess(RedeemedAccess access) {
+        return new Token(access.getToken());
     }
 
     /** Like {@link #fromText}, but throws an {@link IllegalArgumentException} that does not quote {@code text}. */

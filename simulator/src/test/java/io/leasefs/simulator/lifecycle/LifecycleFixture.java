@@ -60,6 +60,7 @@ abstract class LifecycleFixture {
         return paths;
     }
 
+    @CanIgnoreReturnValue
     AsyncClient createClient(String tokenName, Permission permission) throws IOException {
         return asyncClient.withToken(
                 cluster.waitForResult(asyncClient.createToken(tokenName, Set.of(permission), List.of("/"))));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.MetadataServer;
+import io.leasefs.metadata.audit.AuditLog;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -49,7 +50,8 @@ public final class SimulatedMetadataServer extends SimulatedNode {
                         process,
                         editLog,
                         settings,
-                        SimulatedCredentials.SECRETS));
+                        SimulatedCredentials.SECRETS,
+                        AuditLog.NONE));
         loop.execute(server::start);
     }
 }

@@ -5,16 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.RetentionPolicies;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -130,6 +134,52 @@ final class TrashCommandTest {
 
         tenant.restorePath("/tenants/1/own");
         assertThat(tenant.emptyTrash("/tenants/1")).isZero();
+    }
+
+    @Test
+    void auditsDeletionsRefusalsHoldsAndTokens() throws Exception {
+        for (String name : List.of("held", "deleted", "replaced")) {
+            writeText("/audited/" + name, name);
+        }
+        String token = runCommand("admin", "token", "create", "door", "--allow", "record", "--prefix", "/audited")
+                .assertSuccess()
+                .getText()
+                .strip();
+        assertThat(runCommand("admin", "token", "list").getText()).containsPattern("door +record ");
+        LeaseFsClient camera = cluster.client().withToken(Token.parse(token));
+        assertThatThrownBy(() -> camera.deletePathPermanently("/audited", true))
+                .isInstanceOf(PermissionDeniedException.class);
+        runCommand("hold", "place", "/audited/held", "--reason", "case \"7\"").assertSuccess();
+        runCommand("rm", "-r", "/audited").assertFailure("legal hold");
+        assertThat(runCommand("hold", "ls").getText()).containsSubsequence("root", "/audited/held", "case \"7\"");
+        assertThat(runCommand("retention", "show", "/audited/held").getText()).contains("legal_hold");
+        runCommand("hold", "lift", "/audited/held").assertSuccess();
+        cluster.client().deletePathPermanently("/audited/deleted", false);
+        runCommand("put", "-f", "-", "/audited/replaced").assertSuccess();
+        cluster.client().revokeToken("door");
+
+        var events = new ArrayList<String>();
+        for (String line : runCommand("admin", "audit").assertSuccess().getLines()) {
+            JsonNode event = new ObjectMapper().readTree(line);
+            if (line.contains("/audited") || line.contains("\"door\"")) {
+                events.add("%s %s %s %s"
+                        .formatted(
+                                event.get("token").asText(),
+                                event.get("operation").asText(),
+                                event.get("result").asText(),
+                                event.get("arguments").toString().replace("\"", "")));
+            }
+        }
+        assertThat(events)
+                .containsExactlyInAnyOrder(
+                        "root create_token ok {name:door,path_prefixes:[/audited],can_record:true}",
+                        "door delete permission_denied {path:/audited,recursive:true,permanent:true}",
+                        "root set_hold ok {path:/audited/held,is_held:true,reason:case \\7\\}",
+                        "root delete permission_denied {path:/audited,recursive:true}",
+                        "root set_hold ok {path:/audited/held}",
+                        "root delete ok {path:/audited/deleted,permanent:true}",
+                        "root create ok {path:/audited/replaced,overwrite:true}",
+                        "root revoke_token_hash ok door");
     }
 
     @Test

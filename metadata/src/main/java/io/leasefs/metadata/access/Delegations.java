@@ -1,0 +1,248 @@
+package io.leasefs.metadata.access;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.TokenTable;
+import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.security.ClusterSecrets;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.wire.CreateReadLink;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ReadDelegation;
+import io.leasefs.protocol.wire.RedeemReadLink;
+import io.leasefs.protocol.wire.RedeemedAccess;
+import io.leasefs.protocol.wire.S3Credentials;
+import io.leasefs.protocol.wire.S3Signature;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.function.LongSupplier;
+
+/**
+ * Signs and verifies {@link ReadDelegation}s. Each token has a signing key, which only metadata servers can compute:
+ * it needs the cluster key, which a backup lacks, and the logged salt, which a chunk server lacks.
+ *
+ * <p>The holder of a link or of a presigned URL can reach the metadata servers too. So the leader, not the gateway,
+ * confines a signature to its path and time.
+ */
+final class Delegations {
+    /** How long a redeemed delegation may start reads and fetch the pages of a listing. */
+    private static final Duration REDEEMED_VALIDITY = Duration.ofMinutes(5);
+
+    /** How long the download of a redeemed delegation's file may continue after that. */
+    private static final Duration MAX_DOWNLOAD_DURATION = Duration.ofDays(1);
+
+    private static final Duration MAX_LINK_VALIDITY = Duration.ofDays(365);
+    private static final int SIGNATURE_BYTES = 16;
+    private static final ByteString TOKEN_PREFIX = ByteString.copyFromUtf8("delegation:");
+    private static final BaseEncoding LINK_ENCODING = BaseEncoding.base64Url().omitPadding();
+
+    private final ClusterSecrets secrets;
+    private final LongSupplier wallClock;
+
+    Delegations(ClusterSecrets secrets, LongSupplier wallClock) {
+        this.secrets = secrets;
+        this.wallClock = wallClock;
+    }
+
+    static boolean isDelegation(ByteString token) {
+        return token.startsWith(TOKEN_PREFIX);
+    }
+
+    String createLink(MetadataState state, TokenEntry token, CreateReadLink request) throws LeaseFsException {
+        if (request.getValidityMillis() <= 0 || request.getValidityMillis() > MAX_LINK_VALIDITY.toMillis()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a link's validity must be above 0 and at most %d days, got %d ms",
+                    MAX_LINK_VALIDITY.toDays(),
+                    request.getValidityMillis());
+        }
+        FilePath path = FilePath.parse(request.getPath());
+        ReadDelegation.Builder link = ReadDelegation.newBuilder()
+                .setTokenName(token.record().getName())
+                .setPath(path.toString())
+                .setPathNameCount(path.names().size())
+                .setExpiryMillis(wallClock.getAsLong() + request.getValidityMillis());
+        return LINK_ENCODING.encode(link.setSignature(computeSignature(state, token, link.build()))
+                .clearPath()
+                .build()
+                .toByteArray());
+    }
+
+    RedeemedAccess redeemLink(MetadataState state, RedeemReadLink request) throws LeaseFsException {
+        ReadDelegation link;
+        FilePath path;
+        try {
+            link = ReadDelegation.parseFrom(LINK_ENCODING.decode(request.getLink()));
+            path = FilePath.parse(request.getPath());
+        } catch (InvalidProtocolBufferException | LeaseFsException | IllegalArgumentException _) {
+            throw createInvalidSignature();
+        }
+        String linkPath = path.getPrefix(
+                        Math.clamp(link.getPathNameCount(), 0, path.names().size()))
+                .toString();
+        TokenEntry token =
+                verifySignature(state, link.toBuilder().setPath(linkPath).build(), false);
+        checkExpiry(link.getExpiryMillis());
+        return createAccess(state, token, path, ReadDelegation.Scope.TREE).build();
+    }
+
+    S3Credentials createS3Credentials(MetadataState state, TokenEntry token) {
+        return S3Credentials.newBuilder()
+                .setAccessKeyId(token.record().getName())
+                .setSecretAccessKey(HexFormat.of().formatHex(deriveKey(state, token, "s3")))
+                .build();
+    }
+
+    RedeemedAccess redeemS3Signature(MetadataState state, S3Signature signature) throws LeaseFsException {
+        TokenEntry token = findSigner(state, signature.getAccessKeyId());
+        if (!SignedS3Request.isAuthentic(
+                signature, createS3Credentials(state, token).getSecretAccessKey())) {
+            throw createInvalidSignature();
+        }
+        Authorizer.checkNotSuspended(state, token);
+        Authorizer.checkPermission(token, Permission.READ);
+        SignedS3Request request = SignedS3Request.parseSignature(signature, wallClock.getAsLong());
+        checkExpiry(request.expiryMillis());
+        if (request.isObject()) {
+            return createAccess(state, token, request.path(), ReadDelegation.Scope.FILE)
+                    .build();
+        }
+        return createAccess(state, token, request.path(), ReadDelegation.Scope.LISTING)
+                .addAllBucketNames(token.prefixes().stream()
+                        .map(prefix -> prefix.isRoot() ? "" : prefix.names().getFirst())
+                        .distinct()
+                        .sorted()
+                        .toList())
+                .build();
+    }
+
+    /** Returns the token of the delegation in {@code request}, if the delegation covers it. The token must too. */
+    TokenEntry authenticateRequest(MetadataState state, MetadataRequest request) throws LeaseFsException {
+        ReadDelegation delegation;
+        try {
+            delegation = ReadDelegation.parseFrom(request.getToken().substring(TOKEN_PREFIX.size()));
+        } catch (InvalidProtocolBufferException _) {
+            throw createInvalidSignature();
+        }
+        TokenEntry token = verifySignature(state, delegation, true);
+        long fileId = request.hasReportBadReplica()
+                ? request.getReportBadReplica().getFileId()
+                : request.getListChunks().getFileId();
+        boolean isOwnFile = fileId != 0 && fileId == delegation.getFileId();
+        checkExpiry(delegation.getExpiryMillis() + (isOwnFile ? MAX_DOWNLOAD_DURATION.toMillis() : 0));
+        if (!isOwnFile && !coversRequest(state, delegation, request, fileId)) {
+            throw LeaseFsException.create(
+                    ErrorCode.PERMISSION_DENIED, "permission denied: the signature does not cover this request");
+        }
+        return token;
+    }
+
+    private static boolean coversRequest(
+            MetadataState state, ReadDelegation delegation, MetadataRequest request, long fileId)
+            throws LeaseFsException {
+        ReadDelegation.Scope scope = delegation.getScope();
+        FilePath path;
+        if (request.hasStatPath()) {
+            path = FilePath.parse(request.getStatPath());
+        } else if (request.hasList() && scope != ReadDelegation.Scope.FILE) {
+            path = FilePath.parse(request.getList().getPath());
+        } else if ((request.hasListChunks() || request.hasReportBadReplica())
+                && (scope != ReadDelegation.Scope.LISTING
+                        || request.getListChunks().getIsStatusOnly())) {
+            path = fileId == 0
+                    ? FilePath.parse(request.getListChunks().getPath())
+                    : Authorizer.findFilePath(state, fileId);
+        } else {
+            return false;
+        }
+        FilePath coveredPath = FilePath.parse(delegation.getPath());
+        return path != null
+                && (scope == ReadDelegation.Scope.FILE ? path.equals(coveredPath) : path.startsWith(coveredPath));
+    }
+
+    private RedeemedAccess.Builder createAccess(
+            MetadataState state, TokenEntry token, FilePath path, ReadDelegation.Scope scope) {
+        ReadDelegation.Builder delegation = ReadDelegation.newBuilder()
+                .setTokenName(token.record().getName())
+                .setPath(path.toString())
+                .setScope(scope)
+                .setIsRedeemed(true)
+                .setExpiryMillis(wallClock.getAsLong() + REDEEMED_VALIDITY.toMillis());
+        if (scope != ReadDelegation.Scope.LISTING
+                && token.coversPath(path)
+                && state.getNamespace().findPath(path) instanceof FileInode file) {
+            delegation.setFileId(file.id());
+        }
+        delegation.setSignature(computeSignature(state, token, delegation.build()));
+        return RedeemedAccess.newBuilder()
+                .setToken(TOKEN_PREFIX.concat(delegation.build().toByteString()));
+    }
+
+    private TokenEntry verifySignature(MetadataState state, ReadDelegation delegation, boolean isRedeemed)
+            throws LeaseFsException {
+        TokenEntry token = findSigner(state, delegation.getTokenName());
+        if (delegation.getIsRedeemed() != isRedeemed
+                || !MessageDigest.isEqual(
+                        computeSignature(state, token, delegation).toByteArray(),
+                        delegation.getSignature().toByteArray())) {
+            throw createInvalidSignature();
+        }
+        Authorizer.checkNotSuspended(state, token);
+        return token;
+    }
+
+    private static TokenEntry findSigner(MetadataState state, String tokenName) throws LeaseFsException {
+        TokenEntry token = tokenName.equals(TokenTable.ROOT_TOKEN_NAME)
+                ? Authorizer.ROOT_TOKEN
+                : state.getTokens().findTokenByName(tokenName);
+        if (token == null || state.getTokens().getSigningSalt().isEmpty()) {
+            throw createInvalidSignature();
+        }
+        return token;
+    }
+
+    private ByteString computeSignature(MetadataState state, TokenEntry token, ReadDelegation delegation) {
+        byte[] signedBytes = delegation.toBuilder().clearSignature().build().toByteArray();
+        return ByteString.copyFrom(
+                Hashing.hmacSha256(deriveKey(state, token, "delegation"))
+                        .hashBytes(signedBytes)
+                        .asBytes(),
+                0,
+                SIGNATURE_BYTES);
+    }
+
+    /** A later token of the same name has another hash, and so other keys. */
+    private byte[] deriveKey(MetadataState state, TokenEntry token, String purpose) {
+        ByteString tokenHash = token.equals(Authorizer.ROOT_TOKEN)
+                ? secrets.rootTokenHash()
+                : token.record().getSecretHash();
+        return secrets.grantSigner()
+                .deriveKey(
+                        state.getTokens().getSigningSalt().concat(tokenHash).concat(ByteString.copyFromUtf8(purpose)));
+    }
+
+    private void checkExpiry(long expiryMillis) throws LeaseFsException {
+        if (wallClock.getAsLong() > expiryMillis) {
+            throw LeaseFsException.create(
+                    ErrorCode.PERMISSION_DENIED,
+                    "permission denied: the signature expired at %s",
+                    Instant.ofEpochMilli(expiryMillis));
+        }
+    }
+
+    /** One message for all causes, so that a caller without a token learns no token's name. */
+    private static LeaseFsException createInvalidSignature() {
+        return LeaseFsException.create(
+                ErrorCode.UNAUTHENTICATED,
+                "the signature is not valid for this request, or its token is unknown or revoked");
+    }
+}

@@ -1,0 +1,73 @@
+package io.leasefs.metadata.audit;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A numbered series of files of JSON lines, of which the newest are kept. Not thread-safe. */
+final class AuditFiles {
+    static final String SUFFIX = ".jsonl";
+
+    private final Path directory;
+    private final String prefix;
+    private final long maxFileBytes;
+    private final int maxFileCount;
+
+    AuditFiles(Path directory, String seriesName, long maxFileBytes, int maxFileCount) {
+        this.directory = directory;
+        this.prefix = seriesName + "-";
+        this.maxFileBytes = maxFileBytes;
+        this.maxFileCount = maxFileCount;
+    }
+
+    /** Returns the files whose names start with {@code prefix}, in name order. */
+    static List<Path> listFiles(Path directory, String prefix) throws IOException {
+        Pattern syntax = Pattern.compile(Pattern.quote(prefix) + "[a-z-]*[0-9]{10}" + Pattern.quote(SUFFIX));
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file ->
+                            syntax.matcher(file.getFileName().toString()).matches())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Appends whole lines durably. */
+    void appendLines(byte[] lines) throws IOException {
+        if (lines.length == 0) {
+            return;
+        }
+        var files = new ArrayList<>(listFiles(directory, prefix));
+        if (files.isEmpty() || Files.size(files.getLast()) >= maxFileBytes) {
+            long number = files.isEmpty() ? 0 : parseNumber(files.getLast()) + 1;
+            files.add(Files.createFile(
+                    directory.resolve(String.format(Locale.ROOT, "%s%010d%s", prefix, number, SUFFIX))));
+            try (var channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        }
+        for (Path file : files.subList(0, Math.max(0, files.size() - maxFileCount))) {
+            Files.delete(file);
+        }
+        try (var file = new RandomAccessFile(files.getLast().toFile(), "rw")) {
+            // A crash or a full disk may have left part of a line.
+            file.seek(Math.max(0, file.length() - 1));
+            if (file.length() > 0 && file.read() != '\n') {
+                file.write('\n');
+            }
+            file.write(lines);
+            file.getChannel().force(false);
+        }
+    }
+
+    private long parseNumber(Path file) {
+        String name = file.getFileName().toString();
+        return Long.parseLong(name, prefix.length(), name.length() - SUFFIX.length(), 10);
+    }
+}

@@ -1,0 +1,24 @@
+package io.leasefs.metadata.audit;
+
+import io.leasefs.protocol.wire.AuditPart;
+import io.leasefs.protocol.wire.ReadAudit;
+import java.util.concurrent.CompletableFuture;
+
+/** One member's record of destructive and administrative operations. No method blocks. */
+public interface AuditLog {
+    /** Records nothing, for a server without a data directory. */
+    AuditLog NONE = new AuditLog() {
+        @Override
+        public void recordEvent(AuditEvent event) {}
+
+        @Override
+        public CompletableFuture<AuditPart> readPart(ReadAudit request) {
+            return CompletableFuture.completedFuture(AuditPart.getDefaultInstance());
+        }
+    };
+
+    void recordEvent(AuditEvent event);
+
+    /** The result includes every event that was recorded before the call. It completes on any thread. */
+    CompletableFuture<AuditPart> readPart(ReadAudit request);
+}

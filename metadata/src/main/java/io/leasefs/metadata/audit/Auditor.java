@@ -1,0 +1,120 @@
+package io.leasefs.metadata.audit;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.EditObserver;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.TokenTable;
+import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides what the audit log gets. Every member records an edit when it applies it, so no failover loses one. Commands
+ * and refusals are not in the replicated log with their token, and the member that answers them records them.
+ */
+public final class Auditor {
+    /** Above two paths of the greatest length. A refused request is not validated, and may be far larger. */
+    private static final int MAX_REFUSED_REQUEST_BYTES = 16 << 10;
+
+    private final AuditLog auditLog;
+    private final LongSupplier wallClock;
+
+    public Auditor(AuditLog auditLog, LongSupplier wallClock) {
+        this.auditLog = auditLog;
+        this.wallClock = wallClock;
+    }
+
+    /** Returns the observer for applying {@code entry} to {@code state}. */
+    public EditObserver observeEntry(MetadataState state, LogEntry entry) {
+        return (editIndex, request, response, replacedPath) -> {
+            Failure failure = response.hasFailure() ? response.getFailure() : null;
+            EditRequest auditedRequest = replacedPath != null && !request.hasRename()
+                    ? EditRequest.newBuilder()
+                            .setCreate(CreateFile.newBuilder()
+                                    .setPath(replacedPath)
+                                    .setOverwrite(true))
+                            .build()
+                    : request;
+            if (failure == null
+                    ? replacedPath != null || isAudited(request)
+                    : failure.getCode() == ErrorCode.PERMISSION_DENIED) {
+                String tokenName = state.getOwnerName(request.getSessionId());
+                auditLog.recordEvent(new AuditEvent(
+                        entry.getTimeMillis(),
+                        state.getAppliedPosition(),
+                        editIndex,
+                        tokenName,
+                        auditedRequest,
+                        failure));
+            }
+        };
+    }
+
+    /** Records a request that its token does not permit, if it is an edit or a command. */
+    public void recordRefusal(MetadataState state, String tokenName, MetadataRequest request, Failure failure) {
+        if (failure.getCode() != ErrorCode.PERMISSION_DENIED
+                || request.getSerializedSize() > MAX_REFUSED_REQUEST_BYTES) {
+            return;
+        }
+        if (request.hasEdit()) {
+            auditLog.recordEvent(new AuditEvent(wallClock.getAsLong(), null, 0, tokenName, request.getEdit(), failure));
+        } else {
+            observeCommand(state, tokenName, request.getAdmin()).accept(Responses.wrapFailure(failure));
+        }
+    }
+
+    /** Returns what records {@code command} with its response. Call it before the command runs. */
+    public Consumer<MetadataResponse> observeCommand(MetadataState state, String tokenName, AdminRequest command) {
+        if (command.getCommandCase() == AdminRequest.CommandCase.COMMAND_NOT_SET
+                || command.hasReadAudit()
+                || command.getReadBackup().getOffset() != 0) {
+            return _ -> {};
+        }
+        AdminRequest auditedCommand = command.hasRevokeTokenHash() ? nameRevokedToken(state, command) : command;
+        return response -> {
+            // The caller repeats the command at the leader.
+            if (response.getFailure().getCode() != ErrorCode.NOT_LEADER) {
+                auditLog.recordEvent(new AuditEvent(
+                        wallClock.getAsLong(),
+                        null,
+                        0,
+                        tokenName,
+                        auditedCommand,
+                        response.hasFailure() ? response.getFailure() : null));
+            }
+        };
+    }
+
+    private static AdminRequest nameRevokedToken(MetadataState state, AdminRequest command) {
+        TokenTable.TokenEntry token = state.getTokens().findToken(command.getRevokeTokenHash());
+        return command.toBuilder()
+                .setRevokeTokenHash(
+                        token == null ? ByteString.EMPTY : token.record().getNameBytes())
+                .build();
+    }
+
+    private static boolean isAudited(EditRequest request) {
+        return switch (request.getOperationCase()) {
+            case DELETE, RENAME, RESTORE, EMPTY_TRASH, RECOVER_PATH, SET_RETENTION, SET_HOLD, SET_MODIFICATION_TIME ->
+                true;
+            case MAKE_DIRECTORY,
+                    CREATE,
+                    APPEND_PATH,
+                    ADD_CHUNKS,
+                    SEAL_CHUNKS,
+                    CLOSE,
+                    ABANDON,
+                    FENCE_UPLOAD,
+                    RESUME_UPLOAD,
+                    OPERATION_NOT_SET -> false;
+        };
+    }
+}

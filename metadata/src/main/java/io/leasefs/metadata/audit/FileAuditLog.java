@@ -1,0 +1,181 @@
+package io.leasefs.metadata.audit;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.protocol.wire.AuditPart;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ReadAudit;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the audit log on a thread of its own, so that no edit waits for it. Administrative events have their own
+ * files, which no other token's operations can push out.
+ */
+public final class FileAuditLog implements AuditLog, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileAuditLog.class);
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final long WRITE_INTERVAL_MILLIS = 1000;
+    private static final long MAX_FILE_BYTES = 32 << 20;
+    private static final int MAX_FILE_COUNT = 32;
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+    private static final int EVENT_OVERHEAD_BYTES = 200;
+    private static final int MAX_PART_BYTES = 256 << 10;
+
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("audit").factory());
+    private final Path directory;
+    private final Path positionFile;
+    private final AuditFiles adminFiles;
+    private final AuditFiles clientFiles;
+    private final LogPosition writtenPositionAtStart;
+    private List<AuditEvent> queuedEvents = new ArrayList<>();
+    private long queuedBytes;
+    private long droppedEventCount;
+    private boolean isWriteScheduled;
+
+    public FileAuditLog(Path directory) throws IOException {
+        this(directory, MAX_FILE_BYTES);
+    }
+
+    FileAuditLog(Path directory, long maxFileBytes) throws IOException {
+        this.directory = directory;
+        positionFile = directory.resolve("position");
+        adminFiles = new AuditFiles(directory, "admin", maxFileBytes, MAX_FILE_COUNT);
+        clientFiles = new AuditFiles(directory, "client", maxFileBytes, MAX_FILE_COUNT);
+        writtenPositionAtStart = readPosition(positionFile);
+    }
+
+    @Override
+    public synchronized void recordEvent(AuditEvent event) {
+        // A start replays the log. The last written entry may be incomplete, so it is written again.
+        LogPosition position = event.position();
+        if (executor.isShutdown()
+                || (position != null
+                        && position.getGeneration() == writtenPositionAtStart.getGeneration()
+                        && position.getIndex() < writtenPositionAtStart.getIndex())) {
+            return;
+        }
+        if (queuedBytes > (event.isAdministrative() ? 2L : 1L) * MAX_QUEUED_BYTES) {
+            droppedEventCount++;
+            return;
+        }
+        queuedEvents.add(event);
+        queuedBytes += event.request().getSerializedSize() + EVENT_OVERHEAD_BYTES;
+        if (!isWriteScheduled) {
+            isWriteScheduled = true;
+            executor.schedule(this::writeEvents, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public CompletableFuture<AuditPart> readPart(ReadAudit request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    writeEvents();
+                    try {
+                        return readLines(request);
+                    } catch (IOException error) {
+                        throw new UncheckedIOException(error);
+                    }
+                },
+                executor);
+    }
+
+    /** Writes the queued events. */
+    @Override
+    public void close() {
+        executor.close();
+    }
+
+    private void writeEvents() {
+        List<AuditEvent> events;
+        long droppedCount;
+        synchronized (this) {
+            events = queuedEvents;
+            droppedCount = droppedEventCount;
+            queuedEvents = new ArrayList<>();
+            queuedBytes = 0;
+            droppedEventCount = 0;
+            isWriteScheduled = false;
+        }
+        if (droppedCount > 0) {
+            LOG.error("The audit log in {} lacks {} events, because its disk is too slow", directory, droppedCount);
+        }
+        try {
+            Files.createDirectories(directory);
+            adminFiles.appendLines(formatEvents(Iterables.filter(events, AuditEvent::isAdministrative)));
+            clientFiles.appendLines(formatEvents(Iterables.filter(events, event -> !event.isAdministrative())));
+            for (AuditEvent event : events.reversed()) {
+                if (event.position() != null) {
+                    Files.write(positionFile, event.position().toByteArray());
+                    break;
+                }
+            }
+        } catch (IOException error) {
+            LOG.error("The audit log in {} may lack {} events: {}", directory, events.size(), error.toString());
+        }
+    }
+
+    private static byte[] formatEvents(Iterable<AuditEvent> events) throws IOException {
+        var lines = new ByteArrayOutputStream();
+        try (JsonGenerator json = JSON.createGenerator(lines).setRootValueSeparator(null)) {
+            for (AuditEvent event : events) {
+                event.writeLine(json);
+            }
+        }
+        return lines.toByteArray();
+    }
+
+    private AuditPart readLines(ReadAudit request) throws IOException {
+        for (Path file : AuditFiles.listFiles(directory, "")) {
+            String name = file.getFileName().toString();
+            long offset = name.equals(request.getFileName()) ? Math.max(0, request.getOffset()) : 0;
+            if (name.compareTo(request.getFileName()) < 0
+                    || offset >= Files.size(file)
+                    || Files.getLastModifiedTime(file).toMillis() < request.getSinceMillis()) {
+                continue;
+            }
+            byte[] bytes;
+            try (InputStream input = Files.newInputStream(file)) {
+                input.skipNBytes(offset);
+                bytes = input.readNBytes(MAX_PART_BYTES);
+            }
+            int lineBytes = Bytes.lastIndexOf(bytes, (byte) '\n') + 1;
+            return AuditPart.newBuilder()
+                    .setLines(ByteString.copyFrom(bytes, 0, lineBytes))
+                    .setContinuation(request.toBuilder()
+                            .setFileName(name)
+                            .setOffset(offset + (lineBytes == 0 ? bytes.length : lineBytes)))
+                    .build();
+        }
+        return AuditPart.getDefaultInstance();
+    }
+
+    /** A missing or torn file only causes repeated lines. */
+    private static LogPosition readPosition(Path file) throws IOException {
+        try {
+            return LogPosition.parseFrom(Files.readAllBytes(file));
+        } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+            return LogPosition.getDefaultInstance();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.leasefs.metadata.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.AuditPart;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ReadAudit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileAuditLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsAdministrativeEventsWhileClientEventsRotate() throws IOException {
+        try (var log = new FileAuditLog(directory, 1)) {
+            log.recordEvent(new AuditEvent(
+                    0,
+                    null,
+                    0,
+                    "root",
+                    AdminRequest.newBuilder().setRemoveServerName("chunk-1").build(),
+                    null));
+            for (int index = 0; index < 40; index++) {
+                log.recordEvent(createDeletion(index));
+                readLines(log);
+            }
+            assertThat(readLines(log)).hasSize(33).first().asString().contains("remove_server_name", "chunk-1");
+            assertThat(readLines(log).get(1)).contains("/file-8");
+        }
+    }
+
+    @Test
+    void skipsReplayedEntriesAndContinuesAfterATornLine() throws IOException {
+        try (var log = new FileAuditLog(directory)) {
+            log.recordEvent(createDeletion(1));
+            log.recordEvent(createDeletion(2));
+        }
+        Files.writeString(AuditFiles.listFiles(directory, "").getFirst(), "{torn", StandardOpenOption.APPEND);
+        try (var log = new FileAuditLog(directory)) {
+            log.recordEvent(createDeletion(1));
+            log.recordEvent(createDeletion(3));
+            assertThat(readLines(log)).hasSize(4).endsWith("{torn", """
+                    {"time":"1970-01-01T00:00:00.003Z","token":"editor","operation":"delete",\
+                    "arguments":{"path":"/file-3","permanent":true},"result":"ok","position":"0.3.0"}""");
+        }
+    }
+
+    private static AuditEvent createDeletion(int index) {
+        EditRequest request = EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath("/file-" + index).setPermanent(true))
+                .build();
+        return new AuditEvent(index, LogPosition.newBuilder().setIndex(index).build(), 0, "editor", request, null);
+    }
+
+    @CanIgnoreReturnValue
+    private static List<String> readLines(AuditLog log) {
+        var lines = new ArrayList<String>();
+        for (AuditPart part = log.readPart(ReadAudit.getDefaultInstance()).join();
+                part.hasContinuation();
+                part = log.readPart(part.getContinuation()).join()) {
+            part.getLines().toStringUtf8().lines().forEach(lines::add);
+        }
+        return lines;
+    }
+}
