@@ -2,6 +2,7 @@ package io.leasefs.gateway;
 
 import com.google.common.collect.ImmutableList;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.http.HttpLimits;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
@@ -14,20 +15,24 @@ import java.time.Duration;
 /**
  * The settings of a gateway, which include those of a client.
  *
- * @param idleTimeout how long a peer may stall before its connection is reset
- * @param maxRequestCount the concurrent uploads, downloads and other requests
+ * @param maxDownloadCount the share of the concurrent requests that downloads may take
+ * @param drainTimeout how long a gateway that stops waits for its uploads to end
  */
 public record GatewayConfig(
         ClientConfig client,
         NodeCredentials credentials,
         String address,
         Duration flushInterval,
-        Duration idleTimeout,
-        int maxRequestCount) {
+        HttpLimits limits,
+        int maxDownloadCount,
+        Duration drainTimeout) {
     private static final String ADDRESS = "address";
     private static final String FLUSH_INTERVAL = "flush.interval";
     private static final String IDLE_TIMEOUT = "idle.timeout";
     private static final String MAX_REQUESTS = "max.requests";
+    private static final String MAX_DOWNLOADS = "max.downloads";
+    private static final String SEND_BUFFER_SIZE = "send.buffer.size";
+    private static final String DRAIN_TIMEOUT = "drain.timeout";
 
     public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
             // A gateway has no token of its own.
@@ -36,17 +41,27 @@ public record GatewayConfig(
                     .iterator())
             .add(NodeCredentials.DIRECTORY_KEY)
             .add(MonitoringAddress.KEY)
-            .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS)
+            .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS, MAX_DOWNLOADS, SEND_BUFFER_SIZE, DRAIN_TIMEOUT)
             .build();
 
     private static final Duration MIN_DURATION = Duration.ofMillis(10);
     private static final int DEFAULT_MAX_REQUEST_COUNT = 5000;
     private static final int MAX_REQUEST_COUNT_LIMIT = 1_000_000;
+    private static final long DEFAULT_SEND_BUFFER_BYTES = 192 << 10;
+    private static final long MAX_SEND_BUFFER_BYTES = 1 << 30;
 
     public static GatewayConfig readFrom(PropertiesFile file) throws ConfigException {
         int maxRequestCount = file.getInteger(MAX_REQUESTS, DEFAULT_MAX_REQUEST_COUNT);
         if (maxRequestCount < 1 || maxRequestCount > MAX_REQUEST_COUNT_LIMIT) {
             throw file.createError(MAX_REQUESTS, "must be between 1 and " + MAX_REQUEST_COUNT_LIMIT);
+        }
+        int maxDownloadCount = file.getInteger(MAX_DOWNLOADS, Math.ceilDiv(maxRequestCount, 2));
+        if (maxDownloadCount < 0 || maxDownloadCount > maxRequestCount) {
+            throw file.createError(MAX_DOWNLOADS, "must be between 0 and " + MAX_REQUESTS + ", " + maxRequestCount);
+        }
+        long sendBufferBytes = file.getSize(SEND_BUFFER_SIZE, DEFAULT_SEND_BUFFER_BYTES);
+        if (sendBufferBytes > MAX_SEND_BUFFER_BYTES) {
+            throw file.createError(SEND_BUFFER_SIZE, "must be at most " + Units.formatSize(MAX_SEND_BUFFER_BYTES));
         }
         ClientConfig client = ClientConfig.readFrom(file);
         NodeCredentials credentials = NodeCredentials.readFrom(file, NodeRole.GATEWAY);
@@ -55,8 +70,10 @@ public record GatewayConfig(
                 credentials,
                 file.getAddress(ADDRESS),
                 readDuration(file, FLUSH_INTERVAL, Duration.ofSeconds(1)),
-                readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)),
-                maxRequestCount);
+                new HttpLimits(readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)), maxRequestCount, (int)
+                        sendBufferBytes),
+                maxDownloadCount,
+                readDuration(file, DRAIN_TIMEOUT, Duration.ofSeconds(10)));
     }
 
     private static Duration readDuration(PropertiesFile file, String key, Duration defaultDuration)

@@ -3,29 +3,35 @@ package io.leasefs.gateway;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.HttpServer;
+import io.leasefs.protocol.config.Units;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running HTTP gateway. It stores nothing, so a cluster may have any number of them. */
 public final class GatewayNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
     private static final long WARM_UP_TIMEOUT_SECONDS = 3;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("gateway-timer").factory());
     private final LeaseFsClient client;
+    private final Duration drainTimeout;
+    private final RequestAdmission admission;
+    private final RequestRouter router;
     private final HttpServer server;
 
     private GatewayNode(GatewayConfig config, LeaseFsClient client) throws IOException {
         timer.setRemoveOnCancelPolicy(true);
         this.client = client;
+        this.drainTimeout = config.drainTimeout();
+        this.admission = new RequestAdmission(config.maxDownloadCount());
+        this.router = new RequestRouter(config, client, timer, admission);
         this.server = HttpServer.start(
-                "gateway",
-                config.address(),
-                config.credentials().createHttpsContext(),
-                config.idleTimeout(),
-                config.maxRequestCount(),
-                new FileRequestHandler(client, timer, config.flushInterval()));
+                "gateway", config.address(), config.credentials().createHttpsContext(), config.limits(), router);
     }
 
     public static GatewayNode start(GatewayConfig config) throws IOException {
@@ -51,6 +57,26 @@ public final class GatewayNode implements AutoCloseable {
 
     public AsyncClient getClient() {
         return client.getAsyncClient();
+    }
+
+    public RequestAdmission getAdmission() {
+        return admission;
+    }
+
+    /** Returns the number of uploads that were refused or broke off. */
+    public long getFailedUploadCount() {
+        return router.failedUploadCount.sum();
+    }
+
+    public long getRepeatedLookupCount() {
+        return router.downloads.getRepeatedLookupCount();
+    }
+
+    /** Turns unready, and waits up to {@code drain.timeout} for a moment without uploads. */
+    public void drainUploads() {
+        if (!admission.drainUploads(drainTimeout)) {
+            LOG.info("Uploads remain after drain.timeout {}", Units.formatDuration(drainTimeout));
+        }
     }
 
     /** Interrupts all requests. The files of uploads close at their last boundaries. */

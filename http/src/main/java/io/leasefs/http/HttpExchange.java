@@ -1,15 +1,16 @@
 package io.leasefs.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Calls block, and belong to the handler's thread unless they say otherwise. */
 public final class HttpExchange {
@@ -60,6 +62,7 @@ public final class HttpExchange {
     private final Response response;
     private final EndPoint endPoint;
     private final HttpStatistics statistics;
+    private final String peerAddress;
     private boolean isBodyRequested;
     private boolean isBodyComplete;
 
@@ -68,6 +71,7 @@ public final class HttpExchange {
         this.request = request;
         this.response = response;
         this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+        this.peerAddress = Request.getRemoteAddr(request);
         // The idle timeout then fails only a pending read or write, and not a handler that waits for the cluster.
         request.addIdleTimeoutListener(_ -> false);
         setHeader("X-Content-Type-Options", "nosniff");
@@ -123,6 +127,26 @@ public final class HttpExchange {
         return Strings.nullToEmpty(request.getHeaders().get(name));
     }
 
+    /** Returns the values of a list-valued request header, which may have several lines, separated by commas. */
+    public String getHeaderList(String name) {
+        return String.join(",", request.getHeaders().getValuesList(name));
+    }
+
+    /** Returns the declared length of the request body, or -1. */
+    public long getContentLength() {
+        return request.getLength();
+    }
+
+    /** Returns the method, the encoded path and the peer for a log line, without tokens or control characters. */
+    public String describeRequest() {
+        return sanitizeLogText(getMethod() + " " + request.getHttpURI().getPath()) + " from " + peerAddress;
+    }
+
+    /** Removes tokens and control characters from text that may quote a request. */
+    public static String sanitizeLogText(@Nullable String text) {
+        return Token.redactTokens(CharMatcher.javaIsoControl().replaceFrom(String.valueOf(text), '?'));
+    }
+
     /** Returns the unverified bearer token or Basic password, and refuses a request without one with status 401. */
     public Token getToken() throws HttpStatusException {
         Token token = Token.fromText(RequestParsers.parseToken(getHeader("Authorization")));
@@ -144,7 +168,9 @@ public final class HttpExchange {
                 }
             } else if (Content.Chunk.isFailure(chunk)) {
                 throw new IOException(
-                        "the request body is incomplete: " + chunk.getFailure().getMessage(), chunk.getFailure());
+                        "the request body is incomplete: "
+                                + requireNonNullElse(chunk.getFailure().getMessage(), "the connection was closed"),
+                        chunk.getFailure());
             } else {
                 isBodyComplete = chunk.isLast();
                 statistics.receivedBytes.add(chunk.remaining());
@@ -169,14 +195,22 @@ public final class HttpExchange {
         response.getHeaders()
                 .remove(EnumSet.of(
                         HttpHeader.ETAG,
+                        HttpHeader.LAST_MODIFIED,
                         HttpHeader.ACCEPT_RANGES,
                         HttpHeader.CONTENT_RANGE,
                         HttpHeader.CONTENT_LENGTH));
         return true;
     }
 
-    public void sendNoContent() throws IOException {
-        response.setStatus(HttpStatus.NO_CONTENT_204);
+    public void sendEmptyResponse(int status) throws IOException {
+        response.setStatus(status);
+        finishResponse();
+    }
+
+    void sendNotModified() throws IOException {
+        response.setStatus(HttpStatus.NOT_MODIFIED_304);
+        // Otherwise Jetty would add "Content-Length: 0", which must be the length of the unsent content.
+        Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
         finishResponse();
     }
 
@@ -202,16 +236,16 @@ public final class HttpExchange {
         copyBody(source, length);
     }
 
-    /** Sends status 200 at once, then all of {@code source} as it becomes available, and closes the connection. */
-    public void sendLiveStream(String contentType, BodySource source) throws IOException {
-        prepareResponse(HttpStatus.OK_200, contentType);
+    /** Sends the status at once, then {@code source} as it becomes available, and closes the connection. */
+    public void sendLiveStream(int status, String contentType, long maxBytes, BodySource source) throws IOException {
+        prepareResponse(status, contentType);
         setHeader("Connection", "close");
         if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
             // Otherwise the close would delimit the body, and a failure would look like its end.
             setHeader("Transfer-Encoding", "chunked");
         }
         Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
-        copyBody(source, Long.MAX_VALUE);
+        copyBody(source, maxBytes);
     }
 
     /**
@@ -231,10 +265,21 @@ public final class HttpExchange {
         resetConnection(endPoint);
     }
 
+    /** Withholds a successful response from an ffmpeg that pipelines its uploads; see {@link DeferringEndPoint}. */
+    public void deferResponseToPipeliningUploader() {
+        if (getHeader("User-Agent").startsWith("Lavf/")
+                && getHeader("Connection").equals("keep-alive")) {
+            getSocket(endPoint).deferOutput();
+        }
+    }
+
+    static DeferringEndPoint getSocket(EndPoint endPoint) {
+        return (DeferringEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
+    }
+
     static void resetConnection(EndPoint endPoint) {
-        EndPoint socketEndPoint = endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
-        try (socketEndPoint) {
-            ((SocketChannel) socketEndPoint.getTransport()).setOption(StandardSocketOptions.SO_LINGER, 0);
+        try (DeferringEndPoint socket = getSocket(endPoint)) {
+            socket.getChannel().setOption(StandardSocketOptions.SO_LINGER, 0);
         } catch (IOException _) {
             // The socket is already closed.
         }
@@ -251,7 +296,7 @@ public final class HttpExchange {
         if (isUnauthorized) {
             setHeader("WWW-Authenticate", "Basic realm=\"LeaseFS\"");
         }
-        if (isUnauthorized || hasUnreadBody) {
+        if (isUnauthorized || hasUnreadBody || error.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
             setHeader("Connection", "close");
         }
         sendBody(error.getStatus(), "text/plain; charset=utf-8", (error.getMessage() + "\n").getBytes(UTF_8));

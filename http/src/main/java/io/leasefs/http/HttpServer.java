@@ -6,12 +6,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.protocol.error.LeaseFsException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -33,12 +39,20 @@ public final class HttpServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final int MIN_IDLE_CONNECTION_LIMIT = 256;
+
+    /** The JDK sends no TLS 1.3 session ticket if sessions outlast the protocol's limit of 7 days for a ticket. */
+    private static final Duration TICKETLESS_SESSION_TIMEOUT = Duration.ofDays(8);
+
     /** Holds a path of the maximum length with every byte percent-encoded. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     /** Sends the response of one request, or throws an {@link HttpStatusException} or a {@link LeaseFsException}. */
     public interface RequestHandler {
         void handleRequest(HttpExchange exchange) throws IOException;
+
+        /** Is called before the response to any failed request, also one that the server refuses by itself. */
+        default void recordFailure(HttpExchange exchange, IOException error) {}
     }
 
     private final Server server = new Server();
@@ -46,7 +60,7 @@ public final class HttpServer implements AutoCloseable {
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
-    private final HeaderDeadlines headerDeadlines;
+    private final IdleConnections idleConnections;
     private final int maxRequestCount;
     private final Semaphore requestPermits;
 
@@ -54,22 +68,26 @@ public final class HttpServer implements AutoCloseable {
             String name,
             HostAndPort address,
             @Nullable SSLContext tlsContext,
-            Duration idleTimeout,
-            int maxRequestCount,
+            HttpLimits limits,
             RequestHandler handler) {
         this.name = name;
         this.handler = handler;
-        this.maxRequestCount = maxRequestCount;
+        this.maxRequestCount = limits.maxRequestCount();
         this.requestPermits = new Semaphore(maxRequestCount);
-        this.headerDeadlines = new HeaderDeadlines(server.getScheduler(), idleTimeout);
-        this.connector = createConnector(tlsContext);
+        int maxIdleConnectionCount = Math.max(maxRequestCount, MIN_IDLE_CONNECTION_LIMIT);
+        this.idleConnections = new IdleConnections(server.getScheduler(), limits.idleTimeout(), maxIdleConnectionCount);
+        this.connector = createHttpConnector(tlsContext);
         connector.setHost(address.getHost());
         connector.setPort(address.getPort());
-        connector.setIdleTimeout(idleTimeout.toMillis());
+        connector.setIdleTimeout(limits.idleTimeout().toMillis());
+        if (limits.sendBufferBytes() > 0) {
+            connector.setAcceptedSendBufferSize(limits.sendBufferBytes());
+        }
         // All clients may connect at once, as recorders do on the hour.
-        connector.setAcceptQueueSize(maxRequestCount);
+        connector.setAcceptQueueSize(maxIdleConnectionCount);
         server.addConnector(connector);
-        server.addBean(new NetworkConnectionLimit(2 * maxRequestCount, server));
+        // Only connections that are being refused or closed can reach this limit.
+        server.addBean(new NetworkConnectionLimit(maxRequestCount + 2 * maxIdleConnectionCount, server));
         server.setHandler(new Handler.Abstract.NonBlocking() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) {
@@ -83,23 +101,16 @@ public final class HttpServer implements AutoCloseable {
      * Starts a server on {@code address}.
      *
      * @param tlsContext null for plain HTTP, which is refused beyond loopback
-     * @param idleTimeout limits a stall of the peer in a body, and the wait for a complete request header
-     * @param maxRequestCount further concurrent requests get status 503. Twice as many connections are accepted.
      */
     public static HttpServer start(
-            String name,
-            String address,
-            @Nullable SSLContext tlsContext,
-            Duration idleTimeout,
-            int maxRequestCount,
-            RequestHandler handler)
+            String name, String address, @Nullable SSLContext tlsContext, HttpLimits limits, RequestHandler handler)
             throws IOException {
         HostAndPort hostAndPort = HostAndPort.fromString(address);
         if (tlsContext == null && !InetAddress.getByName(hostAndPort.getHost()).isLoopbackAddress()) {
             throw new IOException("%s cannot listen on %s without TLS, because it is not a loopback address"
                     .formatted(name, address));
         }
-        var httpServer = new HttpServer(name, hostAndPort, tlsContext, idleTimeout, maxRequestCount, handler);
+        var httpServer = new HttpServer(name, hostAndPort, tlsContext, limits, handler);
         try {
             httpServer.server.start();
         } catch (Exception error) {
@@ -138,7 +149,7 @@ public final class HttpServer implements AutoCloseable {
         LifeCycle.stop(server);
     }
 
-    private ServerConnector createConnector(@Nullable SSLContext tlsContext) {
+    private ServerConnector createHttpConnector(@Nullable SSLContext tlsContext) {
         var configuration = new HttpConfiguration();
         configuration.setSendServerVersion(false);
         configuration.setRequestHeaderSize(MAX_HEADER_BYTES);
@@ -148,30 +159,42 @@ public final class HttpServer implements AutoCloseable {
         // File names may contain "%", ";" and "\". Only HttpExchange.getPath interprets a path, so none is ambiguous.
         configuration.setUriCompliance(UriCompliance.UNSAFE);
         var http = new HttpConnectionFactory(configuration);
-        http.addEventListener(headerDeadlines);
+        http.addEventListener(idleConnections);
         if (tlsContext == null) {
-            return new ServerConnector(server, http);
+            return createConnector(http);
         }
         // A client may verify the certificate's role name while its Host header names the machine.
         configuration.addCustomizer(new SecureRequestCustomizer(false));
         var tls = new SslContextFactory.Server();
         tls.setSslContext(tlsContext);
-        return new ServerConnector(server, tls, http);
+        // ffmpeg closes an upload without reading. If a ticket is unread then, its kernel resets the connection and
+        // discards the bytes that it has not yet sent. So nothing may be sent before the request body has arrived.
+        tls.setSslSessionTimeout((int) TICKETLESS_SESSION_TIMEOUT.toSeconds());
+        tls.setSslSessionCacheSize(1);
+        return createConnector(AbstractConnectionFactory.getFactories(tls, http));
+    }
+
+    private ServerConnector createConnector(ConnectionFactory... factories) {
+        return new ServerConnector(server, factories) {
+            @Override
+            protected SocketChannelEndPoint newEndPoint(
+                    SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+                var endPoint = new DeferringEndPoint(channel, selector, key, getScheduler());
+                endPoint.setIdleTimeout(getIdleTimeout());
+                return endPoint;
+            }
+        };
     }
 
     private void serveRequest(Request request, Response response, Callback callback) {
         Connection connection = request.getConnectionMetaData().getConnection();
-        headerDeadlines.cancelDeadline(connection);
+        idleConnections.removeConnection(connection);
+        DeferringEndPoint socket = HttpExchange.getSocket(connection.getEndPoint());
+        socket.startRequest();
         try {
-            var exchange = new HttpExchange(request, response, statistics);
-            try {
-                runHandler(exchange);
-            } catch (HttpStatusException error) {
-                exchange.sendError(error);
-            } catch (LeaseFsException error) {
-                exchange.sendError(HttpStatusException.fromClusterError(error));
-            }
-            headerDeadlines.restartDeadline(connection);
+            runExchange(new HttpExchange(request, response, statistics));
+            socket.finishRequest();
+            idleConnections.addConnection(connection);
             statistics.recordRequest(response.getStatus(), true);
             callback.succeeded();
         } catch (IOException error) {
@@ -183,6 +206,19 @@ public final class HttpServer implements AutoCloseable {
             statistics.recordRequest(HttpStatus.INTERNAL_SERVER_ERROR_500, false);
             // Jetty logs it, and responds with status 500.
             callback.failed(error);
+        }
+    }
+
+    private void runExchange(HttpExchange exchange) throws IOException {
+        try {
+            runHandler(exchange);
+        } catch (IOException error) {
+            handler.recordFailure(exchange, error);
+            switch (error) {
+                case HttpStatusException refusal -> exchange.sendError(refusal);
+                case LeaseFsException failure -> exchange.sendError(HttpStatusException.fromClusterError(failure));
+                default -> throw error;
+            }
         }
     }
 

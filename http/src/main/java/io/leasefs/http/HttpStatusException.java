@@ -21,6 +21,7 @@ public final class HttpStatusException extends IOException {
             case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
             case ALREADY_EXISTS, NOT_DIRECTORY, IS_DIRECTORY, DIRECTORY_NOT_EMPTY, LEASE_HELD, LEASE_LOST ->
                 HttpStatus.CONFLICT_409;
+            case PRECONDITION_FAILED -> HttpStatus.PRECONDITION_FAILED_412;
             case NO_SPACE -> HttpStatus.INSUFFICIENT_STORAGE_507;
             case NOT_ENOUGH_SERVERS, NOT_LEADER, UNAVAILABLE, TIMEOUT, SESSION_EXPIRED ->
                 HttpStatus.SERVICE_UNAVAILABLE_503;

@@ -22,6 +22,16 @@ public record GatewayMonitor(GatewayNode node) implements NodeMonitor {
                 "gateway_buffered_bytes",
                 "Unacknowledged writes and read-ahead.",
                 node.getClient().getBufferedBytes());
+        samples.addGauge(
+                "gateway_active_downloads",
+                "Downloads in progress.",
+                node.getAdmission().countDownloads());
+        samples.addCounter(
+                "gateway_failed_uploads", "Uploads that were refused or broke off.", node.getFailedUploadCount());
+        samples.addCounter(
+                "gateway_repeated_lookups",
+                "Paths that were replaced during a request, and looked up again.",
+                node.getRepeatedLookupCount());
         samples.addCounter("gateway_received_bytes", "Uploaded bytes.", statistics.getReceivedBytes());
         samples.addCounter("gateway_sent_bytes", "Downloaded bytes.", statistics.getSentBytes());
         statistics
@@ -37,6 +47,7 @@ public record GatewayMonitor(GatewayNode node) implements NodeMonitor {
 
     @Override
     public void checkReadiness() throws IOException {
+        node.getAdmission().checkReadiness();
         NodeCalls.waitForAnswer("the leader", node.getClient().pingLeader());
     }
 }

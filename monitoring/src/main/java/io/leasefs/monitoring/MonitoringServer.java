@@ -3,6 +3,7 @@ package io.leasefs.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpLimits;
 import io.leasefs.http.HttpServer;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.credentials.NodeCredentials;
@@ -42,8 +43,7 @@ public final class MonitoringServer implements AutoCloseable {
                 "monitoring",
                 address,
                 credentials.createHttpsContext(),
-                IDLE_TIMEOUT,
-                MAX_REQUEST_COUNT,
+                new HttpLimits(IDLE_TIMEOUT, MAX_REQUEST_COUNT, 0),
                 this::handleRequest);
     }
 

@@ -13,6 +13,13 @@ import picocli.CommandLine.Command;
 
 @Command(name = "gateway", description = "Run the HTTP gateway that --config describes, in the foreground.")
 public final class GatewayCommand extends NodeCommand {
+    private volatile Runnable drainAction = () -> {};
+
+    @Override
+    void drainNode() {
+        drainAction.run();
+    }
+
     @Override
     AutoCloseable startNode(Path configFile) throws IOException {
         ClassPreloader.startPreloading(LeaseFsClient.class);
@@ -20,6 +27,7 @@ public final class GatewayCommand extends NodeCommand {
         GatewayConfig config = GatewayConfig.readFrom(file);
         Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         GatewayNode node = GatewayNode.start(config);
+        drainAction = node::drainUploads;
         return startMonitoring(node, monitoringAddress, config.credentials(), new GatewayMonitor(node));
     }
 }

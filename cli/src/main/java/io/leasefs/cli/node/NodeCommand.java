@@ -22,6 +22,9 @@ public abstract class NodeCommand extends Subcommand {
 
     abstract AutoCloseable startNode(Path configFile) throws IOException;
 
+    /** Runs after the signal and before the node is closed, while its monitoring port still answers. */
+    void drainNode() {}
+
     @Override
     protected void runCommand() throws IOException, InterruptedException {
         Path configFile = getConfigFile();
@@ -59,8 +62,9 @@ public abstract class NodeCommand extends Subcommand {
     }
 
     /** Everything acknowledged is already durable, so a close that hangs is cut short. */
-    private static void closeAndExit(AutoCloseable node) {
+    private void closeAndExit(AutoCloseable node) {
         LOG.info("Stopping");
+        drainNode();
         try {
             Thread.ofPlatform().name("close").start(() -> closeNode(node)).join(CLOSE_TIMEOUT);
         } catch (InterruptedException error) {

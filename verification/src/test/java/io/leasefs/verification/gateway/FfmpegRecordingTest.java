@@ -5,30 +5,39 @@ import static io.leasefs.verification.recording.Ffmpeg.FRAGMENTED_MP4;
 import static io.leasefs.verification.recording.Ffmpeg.H264_AND_AAC;
 import static io.leasefs.verification.recording.Ffmpeg.MPEG_TS;
 import static io.leasefs.verification.recording.Ffmpeg.SOURCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.client.CreateOptions;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.recording.BoundaryScanner;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.recording.Ffmpeg;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The recipes of docs/gateway.md, and recordings that are cut, with the installed ffmpeg. */
-class FfmpegRecordingTest {
+/** Uploads and downloads with the installed ffmpeg, and recordings that are cut. */
+class FfmpegRecordingTest extends GatewayTestCase {
     private static final int FRAME_RATE = 25;
 
-    @AutoClose
-    private static GatewayFixture gateway;
+    /** About 1 MB per second. */
+    private static final String LARGE_FRAMES =
+            " -vf noise=alls=30:allf=t -c:v libx264 -preset ultrafast -g 25 -b:v 8M -c:a aac";
 
     private static int pathCount;
 
@@ -52,11 +61,6 @@ class FfmpegRecordingTest {
             assertThat(gateway.readWhenClosed(path)).isEqualTo(Arrays.copyOf(bytes, boundary));
             assertThat(Ffmpeg.decodeFrames("-i " + getUrl(path))).hasSizeGreaterThanOrEqualTo(2 * FRAME_RATE);
         }
-    }
-
-    @BeforeAll
-    static void startCluster() throws IOException {
-        gateway = new GatewayFixture();
     }
 
     @ParameterizedTest
@@ -174,6 +178,97 @@ class FfmpegRecordingTest {
         assertThat(frames).hasSize(6 * FRAME_RATE);
     }
 
+    /** Without encoding, ffmpeg closes each connection while most of its segment is still in the kernel's buffer. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-f segment -segment_time 1 %s/%%03d.ts",
+                "-f hls -hls_time 1 -hls_list_size 0 %s/a.m3u8",
+                "-f hls -hls_time 1 -hls_list_size 0 -http_persistent 1 -method PUT %s/a.m3u8"
+            })
+    void storesEverySegmentOfCopiedStreamWhole(String output, @TempDir Path directory) throws Exception {
+        Path clip = Files.write(directory.resolve("clip"), Ffmpeg.encodeClip(20, LARGE_FRAMES + MPEG_TS));
+        for (String target : List.of(directory.toString(), getUrl(path))) {
+            String options = target.startsWith("/") ? output.replace(" -method PUT", "") : output;
+            Ffmpeg.runCommand("-i " + clip + " -c copy " + options.formatted(target))
+                    .assertSuccess();
+        }
+        Files.delete(clip);
+
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                String storedPath = path + "/" + file.getFileName();
+                if (storedPath.endsWith(".m3u8")) {
+                    waitForFinalManifest(storedPath, "#EXT-X-ENDLIST");
+                }
+                assertThat(gateway.readWhenClosed(storedPath))
+                        .hasSize((int) Files.size(file))
+                        .isEqualTo(Files.readAllBytes(file));
+            }
+        }
+        assertThat(gateway.cluster.client().listDirectory(path)).hasSizeGreaterThanOrEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-f hls -hls_time 1 -hls_playlist_type event,/live.m3u8,#EXT-X-ENDLIST",
+        "-f dash -seg_duration 1,/live.mpd,type=\"static\""
+    })
+    void updatesManifestOfLiveStream(String format, String name, String finalText) throws Exception {
+        RunningCommand uploader =
+                startFfmpeg("-re " + SOURCE + H264_AND_AAC + " " + format + " " + getUrl(path + name));
+        gateway.waitForLength(path + name, 1);
+        var versions = new HashSet<String>();
+        waitUntil("the manifest has had four versions", () -> {
+            versions.add(readManifest(path + name));
+            return versions.size() == 4;
+        });
+        uploader.sendSignal("INT");
+        uploader.waitForExit();
+
+        waitForFinalManifest(path + name, finalText);
+        assertThat(Ffmpeg.decodeFrames("-i " + getUrl(path + name))).hasSizeGreaterThan(3 * FRAME_RATE);
+        assertThat(gateway.cluster.client().listTrashPage(path, null).getEntriesList())
+                .isEmpty();
+    }
+
+    @Test
+    void followerResumesAtItsOffsetAfterEachGatewayRestart() throws Exception {
+        byte[] clip = Ffmpeg.encodeClip(15, H264_AND_AAC + MPEG_TS);
+        RunningCommand follower;
+        try (OutputStream output =
+                gateway.cluster.client().createFile(path, CreateOptions.DEFAULT.withCreateParents(true))) {
+            int partBytes = clip.length / 3;
+            output.write(clip, 0, partBytes);
+            output.flush();
+            follower = startFfmpeg("-v fatal -reconnect 1 -reconnect_on_network_error 1 -analyzeduration 500000 -i "
+                    + getUrl(path) + "?follow -flush_packets 1 -vsync passthrough -f framecrc -");
+            for (int part = 1; part <= 2; part++) {
+                waitUntil(
+                        "the gateway has sent a part",
+                        () -> gateway.readMetric("sent_bytes_total") > 0 && gateway.readMetric("active_downloads") > 0);
+                gateway.node.kill();
+                gateway.cluster.nodes().startNode(gateway.node);
+                output.write(clip, part * partBytes, part == 1 ? partBytes : clip.length - 2 * partBytes);
+                output.flush();
+            }
+        }
+        assertThat(Ffmpeg.parseFrames(follower.waitForExit()))
+                .hasSize(15 * FRAME_RATE)
+                .isEqualTo(Ffmpeg.decodeFrames("-i " + getUrl(path)));
+    }
+
+    private static String readManifest(String path) throws Exception {
+        HttpResponse<byte[]> response = gateway.getPath(path);
+        assertThat(response.statusCode()).isEqualTo(200);
+        return new String(response.body(), UTF_8);
+    }
+
+    private static void waitForFinalManifest(String path, String finalText) throws Exception {
+        gateway.waitForLength(path, 1);
+        waitUntil(path + " has " + finalText, () -> readManifest(path).contains(finalText));
+    }
+
     private CommandResult recordFromPipe(byte[] bytes) throws Exception {
         RunningCommand recorder = gateway.cluster.commands().startCommand("record", path);
         recorder.writeInput(bytes);
@@ -192,6 +287,6 @@ class FfmpegRecordingTest {
     }
 
     private static String getUrl(String path) {
-        return "http://camera:" + gateway.token + "@" + gateway.node.getAddress() + "/files" + path;
+        return gateway.getFileUrl(path);
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.verification.gateway;
 import static io.leasefs.client.recording.SyntheticContainers.createFragment;
 import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.verification.gateway.GatewayFixture.getHeader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +13,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.net.UrlEscapers;
 import com.google.common.primitives.Bytes;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.cluster.ProcessSignals;
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.testkit.SeededContent;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,32 +41,19 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(300)
-class GatewayHttpTest {
+class GatewayHttpTest extends GatewayTestCase {
     private static final SeededContent CONTENT = new SeededContent(1);
     private static final byte[] FILE_BYTES = CONTENT.generateBytes(0, 5_000_000);
 
-    @AutoClose
-    private static GatewayFixture gateway;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        gateway = new GatewayFixture();
+    @BeforeParameterizedClassInvocation(injectArguments = false)
+    static void storeFile() throws Exception {
         assertThat(gateway.putFile("/stored/file.ts", FILE_BYTES).statusCode()).isEqualTo(201);
-    }
-
-    @AfterAll
-    static void checkLog() throws IOException {
-        assertThat(Files.readString(gateway.node.getLogFile())).doesNotContain(gateway.token, "\tat ");
     }
 
     @ParameterizedTest
@@ -341,14 +332,139 @@ class GatewayHttpTest {
 
     @Test
     void interruptedUploadKeepsAllUnstructuredBytes() throws Exception {
-        try (RawConnection upload = gateway.startRequest("PUT", "/short", "Content-Length: 100\r\n")) {
-            upload.writeText("partial");
+        try (RawConnection upload = gateway.startUpload("/short")) {
+            upload.writeText("64\r\npartial");
         }
         assertThat(gateway.readWhenClosed("/short")).asString(UTF_8).isEqualTo("partial");
         try (RawConnection upload = gateway.startUpload("/malformed")) {
             upload.writeText("2\r\nok\r\nnot a chunk\r\n");
             assertThat(gateway.readWhenClosed("/malformed")).asString(UTF_8).isEqualTo("ok");
         }
+    }
+
+    @Test
+    void uploadWithLengthAppearsWholeAndItsInterruptedPartGoesToTrash() throws Exception {
+        String path = "/whole/file";
+        try (RawConnection upload = gateway.startRequest("PUT", path, "Content-Length: 5000000\r\n")) {
+            upload.writeBytes(Arrays.copyOf(FILE_BYTES, 4_500_000));
+            assertThat(gateway.getPath(path).statusCode()).isEqualTo(404);
+        }
+        assertThat(gateway.getPath(path).statusCode()).isEqualTo(404);
+        assertThat(gateway.putFile(path, FILE_BYTES).statusCode()).isEqualTo(201);
+        assertThat(gateway.readFile(path)).isEqualTo(FILE_BYTES);
+
+        LeaseFsClient client = gateway.cluster.client();
+        waitUntil(
+                "the trash has the part", () -> client.listTrashPage(path, null).getEntriesCount() == 1);
+        assertThat(client.listTrashPage(path, null).getEntries(0).getCause()).isEqualTo(DeletionCause.INCOMPLETE);
+        client.restorePath(path, 0, "/whole/part");
+        assertThat(gateway.readWhenClosed("/whole/part")).isEqualTo(Arrays.copyOf(FILE_BYTES, 4_500_000));
+        waitForLogLine("Upload failed: PUT /files/whole/file from 127.0.0.1: the request body is incomplete");
+    }
+
+    @Test
+    void replacesOnlyManifestsAndOnlyWhenComplete() throws Exception {
+        for (String name : List.of("a.m3u8", "a.mpd", "a.m3u8.ts", "a.m4s", "m3u8")) {
+            boolean isManifest = name.endsWith(".m3u8") || name.endsWith(".mpd");
+            String path = "/manifests/" + name;
+            gateway.putFile(path, "first".getBytes(UTF_8));
+            if (isManifest) {
+                try (RawConnection interrupted = gateway.startUpload(path)) {
+                    interrupted.writeChunk("partial".getBytes(UTF_8));
+                }
+                waitForLogLine("Upload failed: PUT /files" + path);
+                assertThat(gateway.readFile(path)).asString(UTF_8).isEqualTo("first");
+            }
+            assertThat(gateway.putFile(path, "second".getBytes(UTF_8)).statusCode())
+                    .isEqualTo(isManifest ? 201 : 409);
+            assertThat(gateway.readFile(path)).asString(UTF_8).isEqualTo(isManifest ? "second" : "first");
+        }
+        assertThat(gateway.cluster.client().listTrashPage("/manifests", null).getEntriesList())
+                .isEmpty();
+    }
+
+    @Test
+    void manifestWaitsForSegmentButNotForContinuousRecording() throws Exception {
+        try (var _ = gateway.startUpload("/ordered/recording.ts");
+                RawConnection segment = gateway.startUpload("/ordered/video/1.ts")) {
+            long startNanos = System.nanoTime();
+            gateway.waitForLength("/ordered/video/1.ts", 0);
+            var manifest = gateway.http.sendAsync(
+                    gateway.createRequest("/ordered/live.m3u8")
+                            .PUT(BodyPublishers.ofString("video/1.ts"))
+                            .build(),
+                    BodyHandlers.discarding());
+            Thread.sleep(1000);
+            boolean wasPublished = manifest.isDone();
+            // After 5 s the segment counts as a recording.
+            assertThat(wasPublished && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4))
+                    .isFalse();
+            segment.writeChunk(new byte[0]);
+            assertThat(manifest.get().statusCode()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void viewersAndIdleConnectionsLeaveCapacityForUploads() throws Exception {
+        var connections = new ArrayList<RawConnection>();
+        try (var _ = gateway.overrideSettings("max.requests=8\nidle.timeout=10m\n");
+                var _ = gateway.cluster.client().createFile("/popular")) {
+            var statuses = new ArrayList<Integer>();
+            for (int index = 0; index < 8; index++) {
+                connections.add(gateway.startRequest("GET", "/popular?follow", ""));
+                statuses.add(connections.getLast().readStatus());
+            }
+            assertThat(statuses).containsExactly(200, 200, 200, 200, 503, 503, 503, 503);
+            // More than the server accepts at once.
+            for (int index = 0; index < 600; index++) {
+                connections.add(gateway.openConnection());
+            }
+            for (int index = 0; index < 4; index++) {
+                connections.add(gateway.startUpload("/cameras-with-viewers/" + index));
+                connections.getLast().writeChunk(new byte[] {1});
+                gateway.waitForLength("/cameras-with-viewers/" + index, 1);
+            }
+            assertThat(gateway.putFile("/refused", new byte[1]).statusCode()).isEqualTo(503);
+            waitForLogLine("Upload failed: PUT /files/refused from 127.0.0.1: gateway is at its limit");
+            assertThat(gateway.readMetric("failed_uploads_total")).isOne();
+            for (RawConnection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    @Test
+    void boundsKernelMemoryOfStalledDownload() throws Exception {
+        try (RawConnection download = gateway.startRequest("GET", "/stored/file.ts", "")) {
+            assertThat(download.readStatus()).isEqualTo(200);
+            waitUntil("the download stalls", () -> download.countPeerQueuedBytes() > 100_000);
+            Thread.sleep(500);
+            // The kernel's own limit is 4 MiB.
+            assertThat(download.countPeerQueuedBytes()).isLessThan(600_000);
+        }
+    }
+
+    @Test
+    void finishesUploadAfterTurningUnreadyOnSigterm() throws Exception {
+        var readiness = HttpRequest.newBuilder(
+                gateway.createRequest(gateway.node, "/ready").build().uri());
+        try (var _ = gateway.overrideSettings("drain.timeout=10m\n");
+                RawConnection upload = gateway.startUpload("/drained")) {
+            gateway.waitForLength("/drained", 0);
+            assertThat(gateway.sendRequest(readiness).statusCode()).isEqualTo(200);
+            ProcessSignals.sendSignal(gateway.node.findPid().orElseThrow(), "TERM");
+            waitUntil(
+                    "the gateway is unready",
+                    () -> gateway.sendRequest(readiness).statusCode() == 503);
+
+            assertThat(gateway.putFile("/late-segment", FILE_BYTES).statusCode())
+                    .isEqualTo(201);
+            upload.writeChunk(FILE_BYTES);
+            upload.writeChunk(new byte[0]);
+            assertThat(upload.readStatus()).isEqualTo(201);
+            waitUntil("the gateway has exited", () -> !gateway.node.isRunning());
+        }
+        assertThat(gateway.readFile("/drained")).isEqualTo(FILE_BYTES);
     }
 
     @Test
@@ -402,7 +518,7 @@ class GatewayHttpTest {
                 OutputStream output = gateway.cluster.client().createFile("/quiet");
                 InputStream follower = followFile("/quiet?follow");
                 RawConnection upload = gateway.startUpload("/idle");
-                var slowHeader = new RawConnection(gateway.node.getAddress())) {
+                var slowHeader = gateway.openConnection()) {
             upload.writeChunk("kept".getBytes(UTF_8));
             slowHeader.writeText("GET / HTTP/1.1\r\nX: ");
             assertReset(slowHeader, "x");
@@ -432,6 +548,7 @@ class GatewayHttpTest {
     @ParameterizedTest
     @CsvSource({
         "max.requests=0,max.requests",
+        "max.downloads=5001,max.downloads",
         "flush.interval=0s,flush.interval",
         "port=80,\"port\" is unknown",
         "'',cannot listen"
@@ -452,16 +569,18 @@ class GatewayHttpTest {
         return response.body();
     }
 
+    private static void waitForLogLine(String text) throws Exception {
+        waitUntil(
+                "the log has " + text,
+                () -> Files.readString(gateway.node.getLogFile()).contains(text));
+    }
+
     private static void assertReset(RawConnection connection, String repeatedText) {
         assertThatThrownBy(() -> waitUntil("a write fails", () -> {
                     connection.writeText(repeatedText);
                     return false;
                 }))
                 .isInstanceOf(SocketException.class);
-    }
-
-    private static String getHeader(HttpResponse<?> response, String name) {
-        return response.headers().firstValue(name).orElseThrow();
     }
 
     private static JsonNode parseJson(HttpResponse<byte[]> response) throws IOException {

@@ -8,6 +8,13 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** A socket for requests that an HTTP client cannot make: malformed, stalled or interrupted ones. */
 final class RawConnection implements AutoCloseable {
@@ -16,15 +23,20 @@ final class RawConnection implements AutoCloseable {
     private final Socket socket;
     private final BufferedReader reader;
 
-    RawConnection(String address) throws IOException {
+    RawConnection(String address, @Nullable SSLContext tlsContext) throws IOException {
         HostAndPort hostAndPort = HostAndPort.fromString(address);
-        socket = new Socket(hostAndPort.getHost(), hostAndPort.getPort());
+        SocketFactory factory = tlsContext == null ? SocketFactory.getDefault() : tlsContext.getSocketFactory();
+        socket = factory.createSocket(hostAndPort.getHost(), hostAndPort.getPort());
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
         reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     }
 
     void writeText(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(UTF_8));
+    }
+
+    void writeBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
     }
 
     /** An empty chunk ends the body. */
@@ -35,6 +47,22 @@ final class RawConnection implements AutoCloseable {
 
     int readStatus() throws IOException {
         return Integer.parseInt(reader.readLine().split(" ", 3)[1]);
+    }
+
+    List<String> readHeaders() {
+        return reader.lines().takeWhile(line -> !line.isEmpty()).toList();
+    }
+
+    /** Returns the length of the kernel's send queue at the other end, which is on this machine. */
+    long countPeerQueuedBytes() throws IOException {
+        Pattern peerRow =
+                Pattern.compile(":%04X \\w+:%04X 01 (\\w+):".formatted(socket.getPort(), socket.getLocalPort()));
+        String table = Files.readString(Path.of("/proc/net/tcp")) + Files.readString(Path.of("/proc/net/tcp6"));
+        return peerRow.matcher(table)
+                .results()
+                .mapToLong(row -> Long.parseLong(row.group(1), 16))
+                .max()
+                .orElse(0);
     }
 
     String readToEnd() throws IOException {

@@ -1,54 +1,37 @@
-package io.leasefs.gateway;
+package io.leasefs.gateway.download;
 
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.http.HttpExchange;
-import io.leasefs.http.HttpServer;
 import io.leasefs.http.HttpStatusException;
-import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Routes the requests below {@code /files}. Each acts with its own token, which the cluster checks. */
-final class FileRequestHandler implements HttpServer.RequestHandler {
-    private static final String PATH_PREFIX = "/files";
+/** Answers GET and HEAD for a path, from one state of it. */
+public final class DownloadHandler {
+    private final FollowSender followSender;
+    private final LongAdder repeatedLookupCount = new LongAdder();
 
-    private final LeaseFsClient sharedClient;
-    private final UploadHandler uploads;
-    private final DownloadHandler downloads;
-
-    FileRequestHandler(LeaseFsClient sharedClient, ScheduledExecutorService timer, Duration flushInterval) {
-        this.sharedClient = sharedClient;
-        this.uploads = new UploadHandler(timer, flushInterval);
-        this.downloads = new DownloadHandler(timer);
+    public DownloadHandler(ScheduledExecutorService timer) {
+        this.followSender = new FollowSender(timer);
     }
 
-    @Override
-    public void handleRequest(HttpExchange exchange) throws IOException {
-        LeaseFsClient client = sharedClient.withToken(exchange.getToken());
-        String path = parseFilePath(exchange.getPath());
-        exchange.requireMethod("GET", "HEAD", "PUT", "POST", "DELETE");
-        switch (exchange.getMethod()) {
-            case "PUT", "POST" -> uploads.recordBody(exchange, client, path);
-            case "DELETE" -> {
-                exchange.requireNoParameters();
-                client.deletePath(path, false);
-                exchange.sendNoContent();
-            }
-            default -> sendPath(exchange, client, path);
-        }
+    /** Returns how often a path was looked up again, because it was replaced between two steps of a request. */
+    public long getRepeatedLookupCount() {
+        return repeatedLookupCount.sum();
     }
 
-    private void sendPath(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+    public void sendPath(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
         ReadOptions options = ReadOptions.parseRequest(exchange);
         exchange.setHeader("Cache-Control", "private, no-cache");
         try {
             while (!trySendPath(exchange, client, path, options)) {
                 // A file replaced the directory between the two steps.
+                repeatedLookupCount.increment();
             }
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.NOT_DIRECTORY) {
@@ -80,24 +63,24 @@ final class FileRequestHandler implements HttpServer.RequestHandler {
             LeaseFsInputStream input = client.openFile(path);
             long fileId = input.getFileId();
             try (input) {
-                downloads.sendFile(exchange, path, input, options);
+                sendFile(exchange, ContentTypes.getContentType(path), input, options);
                 return;
             } catch (LeaseFsException error) {
                 if (error.getCode() != ErrorCode.NOT_FOUND || fileId == deletedFileId || !exchange.tryResetContent()) {
                     throw error;
                 }
                 deletedFileId = fileId;
+                repeatedLookupCount.increment();
             }
         }
     }
 
-    private static String parseFilePath(String requestPath) throws IOException {
-        if (requestPath.equals(PATH_PREFIX)) {
-            return "/";
+    private void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, ReadOptions options)
+            throws IOException {
+        if (options.shouldFollow()) {
+            followSender.followFile(exchange, contentType, input, options.followOffset());
+        } else {
+            RangeSender.sendFile(exchange, contentType, input);
         }
-        if (!requestPath.startsWith(PATH_PREFIX + "/")) {
-            throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "the path must start with " + PATH_PREFIX + "/");
-        }
-        return FilePath.parse(requestPath.substring(PATH_PREFIX.length())).toString();
     }
 }

@@ -1,4 +1,4 @@
-package io.leasefs.gateway;
+package io.leasefs.gateway.download;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leasefs.client.FileStatus;
@@ -6,6 +6,8 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.http.Validators;
 import java.io.IOException;
 import java.time.Instant;
 import org.eclipse.jetty.http.HttpStatus;
@@ -19,6 +21,9 @@ final class DirectoryListing {
         ListingPage firstPage = client.listDirectoryPage(path, "", 0, false);
         if (!firstPage.isDirectory()) {
             return false;
+        }
+        if (new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
+            return true;
         }
         exchange.sendJson(HttpStatus.OK_200, json -> {
             json.writeStartObject();

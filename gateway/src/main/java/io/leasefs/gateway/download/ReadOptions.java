@@ -1,4 +1,4 @@
-package io.leasefs.gateway;
+package io.leasefs.gateway.download;
 
 import com.google.common.primitives.Longs;
 import io.leasefs.http.HttpExchange;

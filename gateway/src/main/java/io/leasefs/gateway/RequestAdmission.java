@@ -1,0 +1,90 @@
+package io.leasefs.gateway;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Monitor;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpServer;
+import io.leasefs.http.HttpStatusException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Counts the downloads, so that they leave capacity for uploads, and the uploads, for which a drain waits. */
+public final class RequestAdmission {
+    /** Longer than a load balancer needs to see a failed readiness check. */
+    private static final Duration READINESS_NOTICE_TIME = Duration.ofSeconds(2);
+
+    private final int maxDownloadCount;
+    private final Semaphore downloadPermits;
+    private final Monitor uploadMonitor = new Monitor();
+    private int uploadCount;
+    private final Monitor.Guard hasNoUploads = uploadMonitor.newGuard(() -> uploadCount == 0);
+    private volatile boolean isDraining;
+    private volatile boolean wasReadinessChecked;
+
+    RequestAdmission(int maxDownloadCount) {
+        this.maxDownloadCount = maxDownloadCount;
+        this.downloadPermits = new Semaphore(maxDownloadCount);
+    }
+
+    public int countDownloads() {
+        return maxDownloadCount - downloadPermits.availablePermits();
+    }
+
+    /** Refuses a readiness check with status 503 during a drain. */
+    public void checkReadiness() throws HttpStatusException {
+        wasReadinessChecked = true;
+        if (isDraining) {
+            throw new HttpStatusException(HttpStatus.SERVICE_UNAVAILABLE_503, "the gateway is stopping");
+        }
+    }
+
+    /** Runs {@code handler}, or refuses the request with status 503 if {@code max.downloads} is reached. */
+    public void runDownload(HttpExchange exchange, HttpServer.RequestHandler handler) throws IOException {
+        if (!downloadPermits.tryAcquire()) {
+            throw new HttpStatusException(
+                    HttpStatus.SERVICE_UNAVAILABLE_503,
+                    "the gateway is at its limit of %d concurrent downloads".formatted(maxDownloadCount));
+        }
+        try {
+            handler.handleRequest(exchange);
+        } finally {
+            downloadPermits.release();
+        }
+    }
+
+    void runUpload(HttpExchange exchange, HttpServer.RequestHandler handler) throws IOException {
+        addUploads(1);
+        try {
+            handler.handleRequest(exchange);
+        } finally {
+            addUploads(-1);
+        }
+    }
+
+    /**
+     * Turns unready, and returns whether the uploads ended within {@code timeout}. New requests are still served, because
+     * ffmpeg would not notice the refusal of a short segment.
+     */
+    boolean drainUploads(Duration timeout) {
+        isDraining = true;
+        Duration noticeTime = wasReadinessChecked ? Comparators.min(timeout, READINESS_NOTICE_TIME) : Duration.ZERO;
+        Uninterruptibles.sleepUninterruptibly(noticeTime);
+        boolean isDrained = uploadMonitor.enterWhenUninterruptibly(hasNoUploads, timeout.minus(noticeTime));
+        if (isDrained) {
+            uploadMonitor.leave();
+        }
+        return isDrained;
+    }
+
+    private void addUploads(int count) {
+        uploadMonitor.enter();
+        try {
+            uploadCount += count;
+        } finally {
+            uploadMonitor.leave();
+        }
+    }
+}

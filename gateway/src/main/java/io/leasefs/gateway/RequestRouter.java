@@ -1,0 +1,112 @@
+package io.leasefs.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.upload.EditConditions;
+import io.leasefs.gateway.upload.TusHandler;
+import io.leasefs.gateway.upload.UploadHandler;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpServer;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.protocol.FilePath;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import org.eclipse.jetty.http.HttpStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes a gateway's requests. Each acts with its own token, which the cluster checks. */
+final class RequestRouter implements HttpServer.RequestHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
+    private static final String FILES_PREFIX = "/files";
+    private static final String READINESS_PATH = "/ready";
+    private static final Set<String> UPLOAD_METHODS = Set.of("PUT", "POST", "PATCH");
+
+    final DownloadHandler downloads;
+    final LongAdder failedUploadCount = new LongAdder();
+    private final LeaseFsClient sharedClient;
+    private final RequestAdmission admission;
+    private final UploadHandler uploads;
+    private final TusHandler resumableUploads;
+
+    RequestRouter(
+            GatewayConfig config,
+            LeaseFsClient sharedClient,
+            ScheduledExecutorService timer,
+            RequestAdmission admission) {
+        this.sharedClient = sharedClient;
+        this.admission = admission;
+        this.downloads = new DownloadHandler(timer);
+        this.uploads = new UploadHandler(timer, config.flushInterval());
+        this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits());
+    }
+
+    @Override
+    public void handleRequest(HttpExchange exchange) throws IOException {
+        String requestPath = exchange.getPath();
+        if (requestPath.equals(READINESS_PATH)) {
+            sendReadiness(exchange);
+        } else if (hasPrefix(requestPath, TusHandler.PATH_PREFIX)) {
+            String path = parseFilePath(requestPath, TusHandler.PATH_PREFIX);
+            admission.runUpload(exchange, _ -> resumableUploads.handleRequest(exchange, path));
+        } else {
+            handleFileRequest(exchange, requestPath);
+        }
+    }
+
+    @Override
+    public void recordFailure(HttpExchange exchange, IOException error) {
+        // ffmpeg asks without credentials first, and repeats the request with them.
+        boolean isChallenge = exchange.getHeader("Authorization").isEmpty()
+                && !exchange.getHeader("Expect").isEmpty();
+        boolean isUpload = UPLOAD_METHODS.contains(exchange.getMethod())
+                || !exchange.getHeader("Tus-Resumable").isEmpty();
+        if (isUpload && !isChallenge) {
+            failedUploadCount.increment();
+            LOG.warn(
+                    "Upload failed: {}: {}",
+                    exchange.describeRequest(),
+                    HttpExchange.sanitizeLogText(error.getMessage()));
+        }
+    }
+
+    private void handleFileRequest(HttpExchange exchange, String requestPath) throws IOException {
+        LeaseFsClient client = sharedClient.withToken(exchange.getToken());
+        if (!hasPrefix(requestPath, FILES_PREFIX)) {
+            throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "the path must start with " + FILES_PREFIX + "/");
+        }
+        String path = parseFilePath(requestPath, FILES_PREFIX);
+        exchange.requireMethod("GET", "HEAD", "PUT", "POST", "DELETE");
+        switch (exchange.getMethod()) {
+            case "PUT", "POST" -> admission.runUpload(exchange, _ -> uploads.storeBody(exchange, client, path));
+            case "DELETE" -> {
+                exchange.requireNoParameters();
+                EditConditions.deletePath(exchange, client, path);
+                exchange.deferResponseToPipeliningUploader();
+                exchange.sendEmptyResponse(HttpStatus.NO_CONTENT_204);
+            }
+            default -> admission.runDownload(exchange, _ -> downloads.sendPath(exchange, client, path));
+        }
+    }
+
+    /** It needs no token, so that a proxy beside a camera holds no secret of the cluster. */
+    private void sendReadiness(HttpExchange exchange) throws IOException {
+        exchange.requireMethod("GET", "HEAD");
+        admission.checkReadiness();
+        exchange.sendBody(HttpStatus.OK_200, "text/plain; charset=utf-8", "ok\n".getBytes(UTF_8));
+    }
+
+    private static boolean hasPrefix(String requestPath, String prefix) {
+        return requestPath.equals(prefix) || requestPath.startsWith(prefix + "/");
+    }
+
+    private static String parseFilePath(String requestPath, String prefix) throws IOException {
+        return requestPath.equals(prefix)
+                ? "/"
+                : FilePath.parse(requestPath.substring(prefix.length())).toString();
+    }
+}

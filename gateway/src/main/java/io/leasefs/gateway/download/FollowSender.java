@@ -1,0 +1,117 @@
+package io.leasefs.gateway.download;
+
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.http.Validators;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.ByteRange;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Sends the bytes of a file from an offset on as they are flushed, until it closes. Ranges count from that offset. */
+final class FollowSender {
+    private static final long PEER_CHECK_INTERVAL_SECONDS = 2;
+
+    /** The end of an unbounded range of a live file is 2^53 - 1, as in RFC 8673. */
+    private static final long MAX_LIVE_LENGTH = 1L << 53;
+
+    private static final int TRANSPORT_STREAM_SYNC_BYTE = 0x47;
+
+    private final ScheduledExecutorService timer;
+
+    FollowSender(ScheduledExecutorService timer) {
+        this.timer = timer;
+    }
+
+    void followFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, long offset)
+            throws IOException {
+        long fileLength = input.getLength();
+        if (offset > fileLength) {
+            throw RangeSender.createRangeError(exchange, fileLength);
+        }
+        Validators validators = selectValidators(exchange, input, fileLength);
+        if (new RequestConditions(exchange).trySendNotModified(validators)) {
+            return;
+        }
+        long visibleLength = fileLength - offset;
+        String rangeHeader = RangeSender.getSingleRange(exchange, validators);
+        // ffmpeg and browsers start with "bytes=0-", and would treat the content as seekable after a 206.
+        if (rangeHeader.isEmpty() || rangeHeader.equals("bytes=0-")) {
+            if (isTransportStream(contentType, input)) {
+                exchange.setHeader("Accept-Ranges", "bytes");
+            }
+            input.seek(offset);
+            sendLiveBytes(exchange, HttpStatus.OK_200, contentType, Long.MAX_VALUE, input, input::read);
+            return;
+        }
+        boolean isLive = input.isFileOpen();
+        boolean isBounded = !isLive || rangeHeader.startsWith("bytes=-");
+        ByteRange range = RangeSender.parseRange(
+                exchange, rangeHeader, visibleLength, isBounded ? visibleLength : MAX_LIVE_LENGTH);
+        exchange.setHeader(
+                "Content-Range",
+                isLive ? "bytes %d-%d/*".formatted(range.first(), range.last()) : range.toHeaderValue(visibleLength));
+        input.seek(offset + range.first());
+        sendLiveBytes(exchange, HttpStatus.PARTIAL_CONTENT_206, contentType, range.getLength(), input, input::read);
+    }
+
+    /** {@code source} reads from {@code input}, which is closed if the peer disconnects. */
+    void sendLiveBytes(
+            HttpExchange exchange,
+            int status,
+            String contentType,
+            long maxBytes,
+            LeaseFsInputStream input,
+            HttpExchange.BodySource source)
+            throws IOException {
+        input.setFollowing(true);
+        Future<?> peerCheck = timer.scheduleWithFixedDelay(
+                () -> {
+                    if (exchange.hasPeerClosed()) {
+                        input.close();
+                    }
+                },
+                PEER_CHECK_INTERVAL_SECONDS,
+                PEER_CHECK_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+        try {
+            exchange.sendLiveStream(status, contentType, maxBytes, source);
+        } finally {
+            peerCheck.cancel(false);
+        }
+    }
+
+    /**
+     * The content of a live file does not depend on its current length, so its tag names the file alone. That tag stays
+     * valid for a resumption after the file has closed.
+     */
+    private static Validators selectValidators(HttpExchange exchange, LeaseFsInputStream input, long length) {
+        Validators current = RangeSender.getValidators(input, length);
+        String liveTag = "\"%x-live\"".formatted(input.getFileId());
+        if (namesEntityTag(exchange, liveTag)
+                || (input.isFileOpen() && !namesEntityTag(exchange, current.entityTag()))) {
+            return new Validators(liveTag, current.modificationTime());
+        }
+        return current;
+    }
+
+    private static boolean namesEntityTag(HttpExchange exchange, String entityTag) {
+        return exchange.getHeader("If-Range").equals(entityTag)
+                || new RequestConditions(exchange).requiresEntityTag(entityTag);
+    }
+
+    /**
+     * ffmpeg resumes at its offset only if ranges are advertised. Its MP4 demuxer then reads to the end of the file before
+     * the first frame, so they are advertised only for MPEG-TS.
+     */
+    private static boolean isTransportStream(String contentType, LeaseFsInputStream input) throws IOException {
+        var firstByte = new byte[1];
+        return contentType.equals(ContentTypes.TRANSPORT_STREAM)
+                || (contentType.equals(ContentTypes.UNKNOWN)
+                        && input.read(0, firstByte, 0, 1) == 1
+                        && firstByte[0] == TRANSPORT_STREAM_SYNC_BYTE);
+    }
+}

@@ -1,0 +1,83 @@
+package io.leasefs.gateway.upload;
+
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.http.Validators;
+import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Precondition;
+import java.io.IOException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the HTTP preconditions of an edit atomic with it: they are evaluated on a status, and the edit carries a {@link
+ * Precondition} that the leader checks, so that it applies only while that status holds.
+ */
+public final class EditConditions {
+    private EditConditions() {}
+
+    public static void deletePath(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        var conditions = new RequestConditions(exchange);
+        if (!conditions.hasEditConditions()) {
+            client.deletePath(path, false);
+            return;
+        }
+        while (true) {
+            try {
+                client.getUploadClient().deletePath(path, evaluateConditions(conditions, client.getStatus(path)));
+                return;
+            } catch (LeaseFsException error) {
+                // The conditions may hold for the new state too.
+                if (error.getCode() != ErrorCode.PRECONDITION_FAILED) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    /** Evaluates the conditions of an upload, and returns null if they hold for a path that does not exist. */
+    static @Nullable Precondition evaluateUpload(HttpExchange exchange, LeaseFsClient client, String path)
+            throws IOException {
+        var conditions = new RequestConditions(exchange);
+        try {
+            return evaluateConditions(conditions, client.getStatus(path));
+        } catch (NotFoundException _) {
+            conditions.checkEdit(null);
+            return null;
+        }
+    }
+
+    /** Returns the error for an upload whose path was taken after {@link #evaluateUpload}. */
+    static IOException explainConflict(HttpExchange exchange, AlreadyExistsException error) {
+        return exchange.getHeaderList("If-None-Match").equals("*")
+                ? new HttpStatusException(
+                        HttpStatus.PRECONDITION_FAILED_412, error.getFailure().getMessage())
+                : error;
+    }
+
+    private static Precondition evaluateConditions(RequestConditions conditions, FileStatus status)
+            throws HttpStatusException {
+        Validators validators = status.isDirectory()
+                ? Validators.NONE
+                : Validators.forFile(
+                        status.inodeId(), status.length(), status.isOpen(), status.modificationTimeMillis());
+        conditions.checkEdit(validators);
+        // A flush changes the tag without the leader, which therefore cannot check it.
+        if (status.isOpen() && conditions.requiresEntityTag(validators.entityTag())) {
+            throw new HttpStatusException(
+                    HttpStatus.CONFLICT_409,
+                    status.path() + " is open for writing, so its ETag can change at any time; use \"If-Match: *\"");
+        }
+        Precondition.Builder precondition = Precondition.newBuilder().setInodeId(status.inodeId());
+        if (!status.isDirectory() && !status.isOpen()) {
+            precondition.setLength(status.length()).setModificationTimeMillis(status.modificationTimeMillis());
+        }
+        return precondition.build();
+    }
+}

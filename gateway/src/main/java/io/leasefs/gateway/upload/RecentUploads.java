@@ -1,0 +1,52 @@
+package io.leasefs.gateway.upload;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Keeps a manifest from appearing before the segments that it names. ffmpeg uploads the manifest without waiting for the
+ * response to a segment, and a player that fetched that segment early would get a part of it. Thread-safe.
+ */
+final class RecentUploads {
+    /** An upload that lasts longer is a continuous recording, for which no manifest waits. */
+    private static final Duration MAX_SEGMENT_UPLOAD_TIME = Duration.ofSeconds(5);
+
+    /** One upload. Closing it releases the manifests that wait for it. */
+    record Entry(CompletableFuture<Boolean> release) implements AutoCloseable {
+        /** The wait for the leader is not limited, because it delays the manifest too. */
+        void startTimeout() {
+            release.completeOnTimeout(true, MAX_SEGMENT_UPLOAD_TIME.toMillis(), TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        public void close() {
+            release.complete(true);
+        }
+    }
+
+    private final ConcurrentNavigableMap<String, Entry> entriesByPathAndNumber = new ConcurrentSkipListMap<>();
+    private final AtomicLong uploadCount = new AtomicLong();
+
+    Entry addUpload(String path) {
+        String key = path + '/' + uploadCount.incrementAndGet();
+        var entry = new Entry(new CompletableFuture<>());
+        entriesByPathAndNumber.put(key, entry);
+        entry.release().thenRun(() -> entriesByPathAndNumber.remove(key));
+        return entry;
+    }
+
+    /** Waits for the current uploads in and below the directory of {@code manifestPath}. */
+    void waitForSegments(String manifestPath) {
+        String directory = manifestPath.substring(0, manifestPath.lastIndexOf('/'));
+        // '0' is the character after '/'.
+        List.copyOf(entriesByPathAndNumber
+                        .subMap(directory + '/', directory + '0')
+                        .values())
+                .forEach(entry -> entry.release().join());
+    }
+}

@@ -1,0 +1,141 @@
+package io.leasefs.gateway.upload;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalCause;
+import com.google.common.cache.RemovalNotification;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.protocol.error.LeaseLostException;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.FenceUpload;
+import io.leasefs.protocol.wire.ResumeUpload;
+import io.leasefs.protocol.wire.UploadId;
+import io.leasefs.protocol.wire.UploadStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the sessions of resumable uploads, and keeps them between requests, so that a client that stays with one gateway
+ * causes no lease recovery and no new chunk. A session that is dropped loses nothing that was acknowledged.
+ */
+final class TusSessions {
+    private static final Duration FIRST_POLL_DELAY = Duration.ofMillis(10);
+    private static final long MAX_POLL_DELAY_MILLIS = 250;
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Identifies an upload. {@code isLive} means that it was created without a length, and is visible as it grows. */
+    record Key(Token token, UploadId id, boolean isLive) {}
+
+    private final LeaseFsClient sharedClient;
+    private final UploadWriter.FlushSchedule flushSchedule;
+    private final Cache<Key, TusSession> idleSessions;
+
+    TusSessions(
+            LeaseFsClient sharedClient,
+            UploadWriter.FlushSchedule flushSchedule,
+            Duration idleTimeout,
+            int maxIdleCount) {
+        this.sharedClient = sharedClient;
+        this.flushSchedule = flushSchedule;
+        this.idleSessions = CacheBuilder.newBuilder()
+                .maximumSize(maxIdleCount)
+                .expireAfterWrite(idleTimeout)
+                .removalListener((RemovalNotification<Key, TusSession> removal) -> {
+                    if (removal.getCause() != RemovalCause.EXPLICIT) {
+                        Objects.requireNonNull(removal.getValue()).writer().abortFile();
+                    }
+                })
+                .build();
+        flushSchedule.timer().scheduleWithFixedDelay(idleSessions::cleanUp, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** A file of known length appears whole or not at all. */
+    TusSession createSession(Token token, String path, OptionalLong uploadLength) throws IOException {
+        CreateFile.Builder request = CreateFile.newBuilder()
+                .setPath(path)
+                .setCreateParents(true)
+                .setResumable(true)
+                .setPublishOnClose(uploadLength.isPresent())
+                .setKeepIncomplete(uploadLength.isPresent());
+        uploadLength.ifPresent(request::setUploadLength);
+        LeaseFsOutputStream output =
+                sharedClient.withToken(token).getUploadClient().createFile(request.build());
+        return new TusSession(new UploadWriter(output, uploadLength.isEmpty(), flushSchedule), uploadLength);
+    }
+
+    /** Removes the idle session of an upload, and returns it if it can continue at {@code offset}. */
+    @Nullable
+    TusSession takeSession(Key key, long offset) {
+        TusSession session = idleSessions.asMap().remove(key);
+        if (session != null
+                && (session.writer().getFlushedLength() != offset
+                        || session.writer().hasFailed())) {
+            session.writer().abortFile();
+            return null;
+        }
+        return session;
+    }
+
+    void keepSession(Key key, TusSession session) {
+        idleSessions.put(key, session);
+    }
+
+    /** Fences the upload's writer, on whichever gateway, and returns a status that is suspended or complete. */
+    UploadStatus fenceUpload(Key key) throws IOException {
+        TusSession idleSession = idleSessions.asMap().remove(key);
+        if (idleSession != null) {
+            idleSession.writer().abortFile();
+        }
+        UploadStatus status = fetchStatus(key, false);
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        for (long delayMillis = FIRST_POLL_DELAY.toMillis();
+                status.getState() == UploadStatus.State.RECOVERING;
+                delayMillis = Math.min(2 * delayMillis, MAX_POLL_DELAY_MILLIS)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new HttpStatusException(
+                        HttpStatus.SERVICE_UNAVAILABLE_503, key.id().getPath() + " is still in lease recovery");
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMillis));
+            status = fetchStatus(key, true);
+        }
+        if (status.getState() == UploadStatus.State.WRITING) {
+            throw new HttpStatusException(HttpStatus.LOCKED_423, "another request has resumed the upload");
+        }
+        return status;
+    }
+
+    /** Resumes an upload that has the suspended {@code status}. {@code newLength} applies unless its length is known. */
+    TusSession resumeSession(Key key, UploadStatus status, OptionalLong newLength) throws IOException {
+        OptionalLong uploadLength = status.hasUploadLength() ? OptionalLong.of(status.getUploadLength()) : newLength;
+        ResumeUpload.Builder request =
+                ResumeUpload.newBuilder().setUpload(key.id()).setOffset(status.getOffset());
+        uploadLength.ifPresent(request::setUploadLength);
+        LeaseFsOutputStream output =
+                sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build());
+        return new TusSession(new UploadWriter(output, key.isLive(), flushSchedule), uploadLength);
+    }
+
+    private UploadStatus fetchStatus(Key key, boolean isStatusOnly) throws IOException {
+        try {
+            return sharedClient
+                    .withToken(key.token())
+                    .getUploadClient()
+                    .fenceUpload(FenceUpload.newBuilder()
+                            .setUpload(key.id())
+                            .setIsStatusOnly(isStatusOnly)
+                            .build());
+        } catch (LeaseLostException error) {
+            throw new HttpStatusException(
+                    HttpStatus.GONE_410, error.getFailure().getMessage());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.leasefs.gateway.upload;
+
+import com.google.common.base.Ascii;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.protocol.Manifests;
+import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Precondition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import org.eclipse.jetty.http.HttpStatus;
+
+/**
+ * Stores the body of a PUT or POST. A chunked body is a live recording, which is visible as it grows. A body with a
+ * {@code Content-Length}, and any manifest, appears whole or not at all.
+ */
+public final class UploadHandler {
+    private final UploadWriter.FlushSchedule flushSchedule;
+    private final RecentUploads recentUploads = new RecentUploads();
+
+    public UploadHandler(ScheduledExecutorService timer, Duration flushInterval) {
+        this.flushSchedule = new UploadWriter.FlushSchedule(timer, flushInterval);
+    }
+
+    public void storeBody(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        validateRequest(exchange);
+        long length;
+        try {
+            length = Manifests.isManifest(path)
+                    ? storeManifest(exchange, client, path)
+                    : storeFile(exchange, client, path);
+        } catch (AlreadyExistsException error) {
+            throw EditConditions.explainConflict(exchange, error);
+        }
+        exchange.deferResponseToPipeliningUploader();
+        exchange.sendJson(HttpStatus.CREATED_201, json -> {
+            json.writeStartObject();
+            json.writeStringField("path", path);
+            json.writeNumberField("length", length);
+            json.writeEndObject();
+        });
+    }
+
+    private long storeFile(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        boolean isLive = exchange.getHeader("Content-Length").isEmpty();
+        try (RecentUploads.Entry entry = recentUploads.addUpload(path)) {
+            if (new RequestConditions(exchange).hasEditConditions()) {
+                // The creation succeeds only if the path does not exist, so it needs no precondition.
+                EditConditions.evaluateUpload(exchange, client, path);
+            }
+            UploadWriter writer = createWriter(
+                    client, createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive));
+            entry.startTimeout();
+            return copyBody(exchange, writer, () -> {});
+        }
+    }
+
+    private long storeManifest(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        CreateFile.Builder request = createRequest(path).setPublishOnClose(true).setReplaceManifest(true);
+        if (new RequestConditions(exchange).hasEditConditions()) {
+            Precondition precondition = EditConditions.evaluateUpload(exchange, client, path);
+            if (precondition == null) {
+                request.clearReplaceManifest();
+            } else {
+                request.setPrecondition(precondition);
+            }
+        }
+        return copyBody(exchange, createWriter(client, request), () -> recentUploads.waitForSegments(path));
+    }
+
+    private static CreateFile.Builder createRequest(String path) {
+        return CreateFile.newBuilder().setPath(path).setCreateParents(true);
+    }
+
+    private UploadWriter createWriter(LeaseFsClient client, CreateFile.Builder request) throws IOException {
+        return new UploadWriter(
+                client.getUploadClient().createFile(request.build()), !request.getPublishOnClose(), flushSchedule);
+    }
+
+    private static long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {
+        try {
+            writer.receiveBody(exchange, writer::writeBytes);
+            beforeClose.run();
+            writer.completeFile();
+            return writer.getFlushedLength();
+        } catch (IOException | RuntimeException error) {
+            writer.interruptFile();
+            throw error;
+        }
+    }
+
+    /** Refuses a body that is not the file's content from its start. */
+    private static void validateRequest(HttpExchange exchange) throws HttpStatusException {
+        exchange.requireNoParameters();
+        UploadRequests.checkNamesFile(exchange);
+        if (!exchange.getHeader("Content-Range").isEmpty()) {
+            throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "an upload must not have a Content-Range header");
+        }
+        if (Ascii.toLowerCase(exchange.getHeader("Content-Type")).startsWith("multipart/form-data")) {
+            throw new HttpStatusException(
+                    HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
+                    "an upload must not be multipart/form-data; send the file as the request body, as 'curl -T' does");
+        }
+        // A browser adds its saved Basic credentials to a POST from any site's page. For a PUT it asks first.
+        if (exchange.getMethod().equals("POST") && !exchange.getHeader("Origin").isEmpty()) {
+            throw new HttpStatusException(HttpStatus.FORBIDDEN_403, "a POST must not have an Origin header; use PUT");
+        }
+        UploadRequests.checkFraming(exchange);
+    }
+}

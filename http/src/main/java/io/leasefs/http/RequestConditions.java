@@ -1,0 +1,107 @@
+package io.leasefs.http;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.DateGenerator;
+import org.eclipse.jetty.http.HttpDateTime;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The preconditions of one request, which are evaluated in the order of RFC 9110, section 13.2.2. */
+public record RequestConditions(HttpExchange exchange) {
+    private static final Pattern ENTITY_TAG = Pattern.compile("(W/)?\"[^\"]*\"");
+    private static final String IF_MATCH = "If-Match";
+    private static final String IF_NONE_MATCH = "If-None-Match";
+    private static final String IF_UNMODIFIED_SINCE = "If-Unmodified-Since";
+
+    /** Returns whether the request has a header that {@link #checkEdit} evaluates. */
+    public boolean hasEditConditions() {
+        return Stream.of(IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE)
+                .anyMatch(name -> !exchange.getHeaderList(name).isEmpty());
+    }
+
+    /** Returns whether {@code If-Match} lists {@code entityTag} itself. */
+    public boolean requiresEntityTag(String entityTag) {
+        return listEntityTags(IF_MATCH).contains(entityTag);
+    }
+
+    /** Refuses a request that changes the resource with status 412. {@code current} is null if it does not exist. */
+    public void checkEdit(@Nullable Validators current) throws HttpStatusException {
+        checkUnchanged(current);
+        if (current != null && hasExcludedEntityTag(current)) {
+            throw createFailure(IF_NONE_MATCH);
+        }
+    }
+
+    /** Sets the validators of a GET or HEAD response. Returns true after sending status 304, and throws for 412. */
+    public boolean trySendNotModified(Validators current) throws IOException {
+        checkUnchanged(current);
+        if (!current.entityTag().isEmpty()) {
+            exchange.setHeader("ETag", current.entityTag());
+        }
+        Instant modificationTime = current.modificationTime();
+        if (modificationTime != null && current.hasStrongDate()) {
+            exchange.setHeader("Last-Modified", DateGenerator.formatDate(modificationTime));
+        }
+        boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
+                ? current.hasStrongDate() && compareModificationTime(current, "If-Modified-Since", 1) <= 0
+                : hasExcludedEntityTag(current);
+        if (isNotModified) {
+            exchange.sendNotModified();
+        }
+        return isNotModified;
+    }
+
+    /** Returns whether {@code If-Range} permits a partial response. */
+    public boolean permitsRange(Validators current) {
+        String value = exchange.getHeader("If-Range");
+        return value.isEmpty()
+                || value.equals(current.entityTag())
+                || (current.hasStrongDate() && compareModificationTime(current, "If-Range", 1) == 0);
+    }
+
+    private void checkUnchanged(@Nullable Validators current) throws HttpStatusException {
+        String expectedTags = exchange.getHeaderList(IF_MATCH);
+        if (!expectedTags.isEmpty()) {
+            if (current == null || !(expectedTags.equals("*") || requiresEntityTag(current.entityTag()))) {
+                throw createFailure(IF_MATCH);
+            }
+        } else if (current != null && compareModificationTime(current, IF_UNMODIFIED_SINCE, 0) > 0) {
+            throw createFailure(IF_UNMODIFIED_SINCE);
+        }
+    }
+
+    private boolean hasExcludedEntityTag(Validators current) {
+        List<String> tags = listEntityTags(IF_NONE_MATCH);
+        return exchange.getHeaderList(IF_NONE_MATCH).equals("*")
+                || tags.contains(current.entityTag())
+                || tags.contains("W/" + current.entityTag());
+    }
+
+    /** Compares whole seconds. Returns {@code defaultResult} if either date is missing or invalid. */
+    private int compareModificationTime(Validators current, String headerName, int defaultResult) {
+        String value = exchange.getHeader(headerName);
+        long dateMillis = value.isEmpty() ? -1 : HttpDateTime.parseToEpoch(value);
+        Instant modificationTime = current.modificationTime();
+        return dateMillis == -1 || modificationTime == null
+                ? defaultResult
+                : Long.compare(modificationTime.getEpochSecond(), Math.floorDiv(dateMillis, 1000));
+    }
+
+    private List<String> listEntityTags(String headerName) {
+        return ENTITY_TAG
+                .matcher(exchange.getHeaderList(headerName))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    private static HttpStatusException createFailure(String headerName) {
+        return new HttpStatusException(
+                HttpStatus.PRECONDITION_FAILED_412, "the precondition " + headerName + " is false");
+    }
+}
