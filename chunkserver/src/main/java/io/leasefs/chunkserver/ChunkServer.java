@@ -127,13 +127,15 @@ public final class ChunkServer {
     }
 
     private ReportService createServices(List<StoredReplica> inventory) {
-        ServerEndpoint endpoint = ServerEndpoint.newBuilder()
+        ServerEndpoint unsignedEndpoint = ServerEndpoint.newBuilder()
                 .setStorageId(getStorageId())
                 .setAddress(config.address())
+                .setIpAddress(network.findIpAddress(config.address()))
                 .setBootId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
         var grants = new GrantVerifier(loop, grantSigner, volumes.getState().seenPosition());
         var readers = new ReaderConnections();
+        ServerEndpoint endpoint = grants.signIpAddress(unsignedEndpoint);
         var table = new ReplicaTable();
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
 

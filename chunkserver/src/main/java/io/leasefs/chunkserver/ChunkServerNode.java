@@ -127,6 +127,7 @@ public final class ChunkServerNode implements AutoCloseable {
         var network =
                 new SocketNetwork(config.clusterId(), listener.credentials().getTransportSecurity());
         resources.register(network::close);
+        network.waitForLookup(config.address());
 
         var server = new ChunkServer(
                 loop,

@@ -21,6 +21,10 @@ import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
+import com.google.protobuf.ByteString;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.testkit.Scheduler;
+import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +40,23 @@ final class GrantTest {
     private static final LogPosition POSITION = createPosition(1, 0);
 
     private final ChunkServerFixture fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT);
+
+    @Test
+    void acceptsOnlyIpAddressThatItsServerSigned() {
+        var verifier = new GrantVerifier(new SimulatedNetwork(new Scheduler(1)).addHost("server").startProcess().createLoop(), GRANT_SIGNER, POSITION);
+        ByteString ipAddress = ByteString.copyFrom(new byte[] {127, 0, 0, 1});
+        ServerEndpoint signed = verifier.signIpAddress(ServerEndpoint.newBuilder()
+                .setAddress("store-1:7401")
+                .setIpAddress(ipAddress)
+                .build());
+
+        assertThat(verifier.findAuthenticIpAddress(signed)).isEqualTo(ipAddress);
+        assertThat(List.of(
+                        signed.toBuilder().setIpAddress(ByteString.copyFrom(new byte[] {127, 0, 0, 2})),
+                        signed.toBuilder().setAddress("store-2:7401"),
+                        signed.toBuilder().clearIpSignature()))
+                .allMatch(altered -> verifier.findAuthenticIpAddress(altered.build()).isEmpty());
+    }
 
     @Test
     void readNeedsUnalteredReadGrantForThatFile() {

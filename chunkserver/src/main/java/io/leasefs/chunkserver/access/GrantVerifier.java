@@ -13,7 +13,11 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ServerEndpoint;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +102,31 @@ public final class GrantVerifier {
                 .setMemberIndex(create.getMemberIndex() + 1)
                 .setGrant(signer.signForwardGrant(create))
                 .build();
+    }
+
+    /** Returns {@code endpoint} with the {@code ip_signature} of its {@code ip_address}, if it has one. */
+    public ServerEndpoint signIpAddress(ServerEndpoint endpoint) {
+        return endpoint.getIpAddress().isEmpty()
+                ? endpoint
+                : endpoint.toBuilder().setIpSignature(computeIpSignature(endpoint)).build();
+    }
+
+    /** Returns the {@code ip_address} of an endpoint that a writer has passed on, or no bytes if it is not authentic. */
+    public ByteString findAuthenticIpAddress(ServerEndpoint endpoint) {
+        return !endpoint.getIpAddress().isEmpty()
+                        && MessageDigest.isEqual(
+                                computeIpSignature(endpoint).toByteArray(),
+                                endpoint.getIpSignature().toByteArray())
+                ? endpoint.getIpAddress()
+                : ByteString.EMPTY;
+    }
+
+    /** Signs a pipeline of one member in file 0. No such pipeline or file exists, so this grants nothing else. */
+    private ByteString computeIpSignature(ServerEndpoint endpoint) {
+        String ipText = HexFormat.of().formatHex(endpoint.getIpAddress().toByteArray());
+        ServerEndpoint member = endpoint.toBuilder().setAddress(endpoint.getAddress() + " " + ipText).build();
+        return signer.signCreateGrant(0, 0, List.of(member), LogPosition.getDefaultInstance())
+                .getSignature();
     }
 
     /** Returns the grant for a read of a copy that the leader has commanded. */

@@ -22,13 +22,8 @@ import java.util.Set;
 
 /** The accepting side of {@code Protocols.PIPELINE}, and the state that its connections share on the server's loop. */
 public final class PipelineService {
-    /** Up to this many active streams, each message is handled at once. Above it, wake-ups dominate the CPU time. */
-    private static final int MAX_UNCOALESCED_STREAM_COUNT = 128;
-
-    private static final long WAKE_UP_INTERVAL_NANOS_PER_STREAM = 3_000;
-    private static final long MAX_WAKE_UP_INTERVAL_NANOS = 2_000_000;
-
     final EventLoop loop;
+    final Network network;
     final ServerEndpoint localEndpoint;
     final VolumeSet volumes;
     final ReplicaTable table;
@@ -49,9 +44,6 @@ public final class PipelineService {
     /** Rises with each {@link #drainActiveLeases}, so that a stream records its lease once per period. */
     long activityPeriod;
 
-    /** The streams that received packets in this activity period and in an earlier one. */
-    int continuedStreamCount;
-
     private long lastCommitNanos;
     private long lastCommitPeriod;
 
@@ -68,6 +60,7 @@ public final class PipelineService {
             ReaderConnections readers,
             long writeBufferBytes) {
         this.loop = loop;
+        this.network = network;
         this.localEndpoint = localEndpoint;
         this.volumes = volumes;
         this.table = table;
@@ -107,7 +100,7 @@ public final class PipelineService {
     public List<LeaseId> drainActiveLeases() {
         List<LeaseId> leases = activeLeases;
         activeLeases = new ArrayList<>();
-        startActivityPeriod();
+        activityPeriod++;
         return leases;
     }
 
@@ -118,19 +111,6 @@ public final class PipelineService {
 
     private void publishDelays() {
         writeStreams.forEach(ReplicaWriteStream::publishDelay);
-    }
-
-    private void startActivityPeriod() {
-        activityPeriod++;
-        statistics.updateRate(Protocols.REPORT_HEARTBEAT_INTERVAL);
-        if (activityPeriod % 2 == 0 && volumes.hasSlowDisk()) {
-            publishDelays();
-        }
-        loop.setWakeUpInterval(Math.clamp(
-                (continuedStreamCount - MAX_UNCOALESCED_STREAM_COUNT) * WAKE_UP_INTERVAL_NANOS_PER_STREAM,
-                0,
-                MAX_WAKE_UP_INTERVAL_NANOS));
-        continuedStreamCount = 0;
     }
 
     void recordFlush(long fileId, long flushPoint, long commitNanos) {

@@ -37,7 +37,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriteStream.class);
 
     /** Above three members with the longest host names. A stream retains its request. */
-    private static final int MAX_CREATE_BYTES = 1024;
+    private static final int MAX_CREATE_BYTES = 1280;
 
     private record PendingAppend(Progress progress, int byteCount, long arrivalNanoTime) {}
 
@@ -81,6 +81,8 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             return;
         }
         if (create.getMemberIndex() + 1 < create.getMembersCount()) {
+            ServerEndpoint next = create.getMembers(create.getMemberIndex() + 1);
+            service.network.addFallbackAddress(next.getAddress(), service.grants.findAuthenticIpAddress(next));
             downstream = service.downstreamPool.openWriteStream(service.grants.createForwardedRequest(create), this);
         } else {
             isDownstreamCreated = true;
@@ -150,7 +152,6 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     }
 
     private void recordActivity() {
-        service.continuedStreamCount += activityPeriod < 0 ? 0 : 1;
         activityPeriod = service.activityPeriod;
         if (isHead()) {
             service.activeLeases.add(LeaseId.newBuilder()

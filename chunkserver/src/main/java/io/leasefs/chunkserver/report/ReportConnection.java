@@ -7,6 +7,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
@@ -42,13 +43,13 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private static final int MAX_QUEUED_COUNT = 1 << 17;
     private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
-    /** 10 s, counted in heartbeats, so that a pause of this process is not taken for the peer's silence. */
-    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 20;
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** 60 s, while the peer's host is reachable. After a pause, new connections would cost it every full report. */
-    private static final int MAX_DELIVERED_HEARTBEAT_COUNT = 120;
+    /** While the peer's host is reachable. After a pause, new connections would cost it every full report. */
+    private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(60);
 
     private final ReportService service;
+    private final PauseTolerantClock clock;
     private final ReplicaTable table;
     private final Consumer<String> closeHandler;
     private final Connection<ReportMessage> connection;
@@ -60,7 +61,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private @Nullable ChunkId lastSlicedChunkId;
     private int maxChangedCount = MAX_QUEUED_COUNT;
     private long pulledSliceCount;
-    private int unansweredHeartbeatCount;
+    private long lastReceiveNanos;
     private boolean isLastSliceSent;
     private boolean isSendScheduled;
     private boolean hasReceived;
@@ -69,6 +70,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     /** @param closeHandler gets the reason when the connection ends */
     ReportConnection(ReportService service, String address, Consumer<String> closeHandler) {
         this.service = service;
+        this.clock = new PauseTolerantClock(service.loop, Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos());
         this.table = service.table;
         this.closeHandler = closeHandler;
         this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
@@ -106,10 +108,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     /** Replaces a heartbeat that is still queued. */
     void queueHeartbeat(ServerHeartbeat activity) {
-        int maxCount =
-                connection.detectsUnreachableHost() ? MAX_DELIVERED_HEARTBEAT_COUNT : MAX_UNANSWERED_HEARTBEAT_COUNT;
-        if (++unansweredHeartbeatCount > maxCount) {
-            close("it left " + maxCount + " heartbeats unanswered");
+        Duration timeout = connection.detectsUnreachableHost() ? REACHABLE_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+        if (clock.getNanos() - lastReceiveNanos > timeout.toNanos()) {
+            close("it left heartbeats unanswered for " + timeout.toSeconds() + " s");
             return;
         }
         heartbeatActivity = activity;
@@ -139,7 +140,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         if (!hasReceived) {
             startReport();
         }
-        unansweredHeartbeatCount = 0;
+        lastReceiveNanos = clock.getNanos();
         if (command.hasMembership()) {
             service.updateMembership(command.getMembership());
         }

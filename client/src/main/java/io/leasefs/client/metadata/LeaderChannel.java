@@ -1,12 +1,12 @@
 package io.leasefs.client.metadata;
 
 import com.google.common.primitives.Longs;
-import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -49,7 +49,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final EventLoop loop;
     private final Network network;
     private final Token token;
-    private final CappedStopwatch clock;
+    private final PauseTolerantClock clock;
     private final Map<String, MetadataPeer> peers = new LinkedHashMap<>();
     private final Set<MetadataCall> calls = new LinkedHashSet<>();
     private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
@@ -69,7 +69,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         this.token = token;
         this.loop = loop;
         this.network = network;
-        this.clock = new CappedStopwatch(loop, TICK_NANOS);
+        this.clock = new PauseTolerantClock(loop, TICK_NANOS);
         configuredAddresses = addresses;
         addresses.forEach(this::addPeer);
     }
@@ -88,7 +88,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             call.fail(createOverload(calls.size()));
             return;
         }
-        call.startNanos = clock.getElapsedNanos();
+        call.startNanos = clock.getNanos();
         calls.add(call);
         if (tickTimer == null) {
             tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
@@ -122,7 +122,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             }
             forgetLeader();
             leader = peer;
-            leaderFoundNanos = clock.getElapsedNanos();
+            leaderFoundNanos = clock.getNanos();
             calls.forEach(call -> sendCall(peer, call));
         }
     }
@@ -196,7 +196,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         boolean haveAllFailed = peers.values().stream().allMatch(MetadataPeer::hasFailed);
         for (MetadataCall call : List.copyOf(calls)) {
             if (call.timeoutNanos != MetadataCall.NO_TIMEOUT
-                    && (haveAllFailed || clock.getElapsedNanos() - call.startNanos > HANDSHAKE_GRACE_NANOS)) {
+                    && (haveAllFailed || clock.getNanos() - call.startNanos > HANDSHAKE_GRACE_NANOS)) {
                 call.fail(LeaseFsException.create(
                         ErrorCode.HANDSHAKE_REJECTED,
                         "the metadata servers reject this client; check cluster.id, metadata.addresses and tls.ca.file: %s",
@@ -232,7 +232,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
         call.callId = ++lastCallId;
         call.attemptCount++;
-        call.sendNanos = clock.getElapsedNanos();
+        call.sendNanos = clock.getNanos();
         callsInFlight.put(call.callId, call);
         peer.send(call.request.setCallId(call.callId).build());
     }
@@ -248,7 +248,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     /** Looks for a leader as eagerly as {@code call} requires. */
     private void probePeers(MetadataCall call) {
-        long nowNanos = clock.getElapsedNanos();
+        long nowNanos = clock.getNanos();
         long waitNanos = nowNanos - call.startNanos;
         long pingIntervalNanos = call.isRenewal()
                 ? Math.max(RENEWAL_PROBE_DELAY_NANOS, Math.min(waitNanos, renewalIntervalNanos) / 2)
@@ -299,7 +299,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     private void handleTick() {
-        long nowNanos = clock.getElapsedNanos();
+        long nowNanos = clock.getNanos();
         MetadataCall mostUrgentCall = null;
         for (MetadataCall call : List.copyOf(calls)) {
             long waitNanos = nowNanos - call.startNanos;

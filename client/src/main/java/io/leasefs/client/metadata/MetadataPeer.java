@@ -1,12 +1,12 @@
 package io.leasefs.client.metadata;
 
 import com.google.common.primitives.Longs;
-import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Empty;
@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private final Network network;
     private final String address;
     private final Token token;
-    private final CappedStopwatch clock;
+    private final PauseTolerantClock clock;
     private final Listener listener;
     private @Nullable Connection<MetadataRequest> connection;
     private @Nullable Failure connectionFailure;
@@ -70,20 +71,22 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private double reconnectDelayFactor;
 
     MetadataPeer(
-            EventLoop loop, Network network, String address, Token token, CappedStopwatch clock, Listener listener) {
+            EventLoop loop, Network network, String address, Token token, PauseTolerantClock clock, Listener listener) {
         this.clock = clock;
         this.token = token;
         this.loop = loop;
         this.network = network;
         this.address = address;
         this.listener = listener;
+        // The first connection to a follower may come hours later, during an outage of the name service.
+        network.findIpAddress(address);
     }
 
     void send(MetadataRequest request) {
         if (connection == null) {
             connection = network.connect(Protocols.METADATA, address, loop, this);
             isConnecting = true;
-            connectNanos = clock.getElapsedNanos();
+            connectNanos = clock.getNanos();
         }
         connection.send(request);
     }
@@ -93,7 +96,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
      * repeated, because the loss of a host shows only when more bytes are sent to it.
      */
     void sendPing(long callId, long minIntervalNanos) {
-        long nowNanos = clock.getElapsedNanos();
+        long nowNanos = clock.getNanos();
         if (pingCallId == 0 || hasNewResponse) {
             silenceStartNanos = nowNanos;
             hasNewResponse = false;
@@ -171,6 +174,9 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         hasResponded = true;
         isConnecting = false;
         hasNewResponse = true;
+        response.getPipeline().getMembersList().forEach(this::addFallbackAddress);
+        response.getChunkList().getOpenChunksList().forEach(chunk -> chunk.getMembersList().forEach(this::addFallbackAddress));
+        response.getChunkList().getSealedChunksList().forEach(chunk -> chunk.getLocationsList().forEach(this::addFallbackAddress));
         if (response.hasMembership()) {
             listener.onMembership(response.getMembership());
         }
@@ -189,12 +195,16 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         }
     }
 
+    private void addFallbackAddress(ServerEndpoint server) {
+        network.addFallbackAddress(server.getAddress(), server.getIpAddress());
+    }
+
     @Override
     public void onClose(Failure cause) {
         // A server that is loading its image knows no tokens yet. It closes each socket after the handshake,
         // so a quick reconnect would only cost it another one.
         reconnectDelayFactor = loop.getRandom().nextDouble(0.5, 1) * (isFollower ? 4 : 1);
-        failureNanos = clock.getElapsedNanos();
+        failureNanos = clock.getNanos();
         disconnect();
         connectionFailure = cause;
         hasResponded = false;

@@ -1,23 +1,26 @@
 package io.leasefs.client.runtime;
 
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import java.time.Duration;
 
-/** A timer that runs in short steps, so that a pause of this process counts as one step. */
+/** A timer on a {@link PauseTolerantClock}. */
 public final class Deadline implements EventLoop.Timer {
-    private static final long MAX_STEP_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long TICK_NANOS = Duration.ofMillis(125).toNanos();
 
     private final EventLoop loop;
+    private final PauseTolerantClock clock;
+    private final long timeoutNanos;
     private final Runnable task;
-    private long remainingNanos;
     private EventLoop.Timer timer;
 
     /** Runs {@code task} after {@code timeoutNanos}. Must be called on {@code loop}. */
     public Deadline(EventLoop loop, long timeoutNanos, Runnable task) {
         this.loop = loop;
+        this.clock = new PauseTolerantClock(loop, TICK_NANOS);
+        this.timeoutNanos = timeoutNanos;
         this.task = task;
-        this.remainingNanos = timeoutNanos;
-        this.timer = loop.schedule(Math.min(remainingNanos, MAX_STEP_NANOS), this::handleStep);
+        this.timer = loop.schedule(Math.min(timeoutNanos, TICK_NANOS), this::handleTick);
     }
 
     @Override
@@ -25,12 +28,12 @@ public final class Deadline implements EventLoop.Timer {
         timer.cancel();
     }
 
-    private void handleStep() {
-        remainingNanos -= MAX_STEP_NANOS;
+    private void handleTick() {
+        long remainingNanos = timeoutNanos - clock.getNanos();
         if (remainingNanos <= 0) {
             task.run();
         } else {
-            timer = loop.schedule(Math.min(remainingNanos, MAX_STEP_NANOS), this::handleStep);
+            timer = loop.schedule(Math.min(remainingNanos, TICK_NANOS), this::handleTick);
         }
     }
 }

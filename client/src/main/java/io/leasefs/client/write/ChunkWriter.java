@@ -2,11 +2,11 @@ package io.leasefs.client.write;
 
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.metadata.Session;
-import io.leasefs.client.runtime.CappedStopwatch;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseGrant;
@@ -49,7 +49,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
     private final ChunkSealer sealer;
 
     /** Measures every wait for a server. It is read once per tick while there is one. */
-    private final CappedStopwatch waitClock;
+    private final PauseTolerantClock waitClock;
 
     private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> reserveResult;
@@ -68,14 +68,14 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         this.loop = group.getLoop().getEventLoop();
         this.lease = new WriterLease(session, grant.getLease());
         this.path = path;
-        this.waitClock = new CappedStopwatch(loop, TICK_NANOS);
+        this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
         this.buffer =
                 new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advanceStream, this::fail);
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, () -> planner.recordLoss(loop.getNanoTime()));
-        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), waitClock::getElapsedNanos, this);
+        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, this::advanceStream, this::onAttemptFailed);
     }
 
@@ -178,7 +178,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         if (phase != Phase.WRITING) {
             return;
         }
-        long nowNanos = waitClock.getElapsedNanos();
+        long nowNanos = waitClock.getNanos();
         if (sender.applyAcknowledgements(nowNanos)) {
             planner.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
             creator.getQueue().recordCommit();

@@ -2,6 +2,7 @@ package io.leasefs.metadata.lease;
 
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 
 /**
  * The time by which leases expire and chunk servers die, for one term. It advances only when a quorum has just
@@ -9,17 +10,17 @@ import io.leasefs.protocol.runtime.EventLoop;
  */
 public final class LeaseClock {
     private static final long TICK_INTERVAL_NANOS = 100_000_000;
-    private static final long MAX_STEP_NANOS = 2 * TICK_INTERVAL_NANOS;
 
     private final EventLoop loop;
     private final ReadBatcher readBatcher;
+    private final PauseTolerantClock processClock;
     private long nowNanos;
-    private long lastTickNanoTime;
     private long lastConfirmedNanoTime;
     private boolean isStopped;
 
     public LeaseClock(EventLoop loop, ReadBatcher readBatcher) {
         this.loop = loop;
+        this.processClock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);
         this.readBatcher = readBatcher;
     }
 
@@ -29,12 +30,11 @@ public final class LeaseClock {
 
     /** Returns whether a quorum has confirmed this leader within about two ticks of real time. */
     public boolean isRecentlyConfirmed() {
-        return nowNanos > 0 && loop.getNanoTime() - lastConfirmedNanoTime < MAX_STEP_NANOS;
+        return nowNanos > 0 && loop.getNanoTime() - lastConfirmedNanoTime < 2 * TICK_INTERVAL_NANOS;
     }
 
     /** Runs {@code onTick} after each advance. */
     public void start(Runnable onTick) {
-        lastTickNanoTime = loop.getNanoTime();
         confirmLeadership(onTick);
     }
 
@@ -48,11 +48,10 @@ public final class LeaseClock {
             if (isStopped) {
                 return;
             }
-            long elapsedNanos = loop.getNanoTime() - lastTickNanoTime;
-            lastTickNanoTime += elapsedNanos;
+            long stepNanos = processClock.advanceClock();
             loop.schedule(TICK_INTERVAL_NANOS, () -> confirmLeadership(onTick));
             if (isConfirmed) {
-                nowNanos += Math.min(elapsedNanos, MAX_STEP_NANOS);
+                nowNanos += stepNanos;
                 lastConfirmedNanoTime = requestNanoTime;
                 onTick.run();
             }

@@ -115,6 +115,7 @@ final class NamespaceReader {
             ChunkServerRecord server = state.getChunkServers().findServer(storageId);
             openChunk.addMembers(ServerEndpoint.newBuilder()
                     .setStorageId(storageId)
+                    .setIpAddress(storage.findIpAddress(storageId))
                     .setAddress(server == null ? "" : server.getAddress()));
         }
         return openChunk.build();

@@ -2,6 +2,8 @@ package io.leasefs.metadata.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -20,6 +22,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.AllocatePipeline;
@@ -62,8 +65,8 @@ public final class StorageManager {
     private final LocationReader locationReader;
     private final PipelineAllocator allocator;
     private final PacedWork trackedChunkVisits;
+    private final PauseTolerantClock clock;
     private EventLoop.Timer tickTimer;
-    private long lastTickNanoTime;
     private int ticksUntilTrackedPass;
     private int unvisitedTrackedCount;
     private @Nullable StorageLeader leader;
@@ -85,7 +88,7 @@ public final class StorageManager {
         locationReader = new LocationReader(replicas);
         allocator = new PipelineAllocator(directory, settings.chunkSizeBytes());
         trackedChunkVisits = new PacedWork(loop, this::visitTrackedChunks);
-        lastTickNanoTime = loop.getNanoTime();
+        clock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         state.addListener(new ChangeListener());
     }
@@ -157,6 +160,12 @@ public final class StorageManager {
         return locationReader.listPartialReplicas(file, chunkIndex);
     }
 
+    /** Returns the {@code ip_address} that a chunk server has reported, or no bytes. */
+    public ByteString findIpAddress(long storageId) {
+        ServerState server = directory.findServer(storageId);
+        return server == null ? ByteString.EMPTY : server.getReadEndpoint().getIpAddress();
+    }
+
     /** Returns null while a chunk server has not reported. */
     public @Nullable ClusterSpace measureSpace() {
         return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
@@ -201,9 +210,7 @@ public final class StorageManager {
 
     private void runTick() {
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
-        long elapsedNanos = loop.getNanoTime() - lastTickNanoTime;
-        lastTickNanoTime += elapsedNanos;
-        receiver.advanceClock(Math.min(elapsedNanos, 2 * TICK_INTERVAL_NANOS));
+        receiver.advanceClock(clock.advanceClock());
         sweeper.startPendingSweep();
         advanceTrackedPass();
     }

@@ -1,14 +1,10 @@
 package io.leasefs.protocol.pipeline;
 
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import java.time.Duration;
 
-/**
- * Sends heartbeats on an otherwise idle connection and detects a silent peer. Confined to one loop.
- *
- * <p>Time is counted in timer ticks of half a heartbeat interval, however late they fire. A pause of this process
- * therefore counts as one tick, and is never taken for the peer's silence.
- */
+/** Sends heartbeats on an otherwise idle connection and detects a silent peer. Confined to one loop. */
 public final class HeartbeatMonitor {
     /** Above the usual flush interval, so that only the connections of reserved chunks carry heartbeats. */
     public static final Duration PIPELINE_HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
@@ -20,12 +16,14 @@ public final class HeartbeatMonitor {
 
     private final EventLoop loop;
     private final long tickNanos;
-    private final long timeoutTickCount;
+    private final PauseTolerantClock clock;
+    private final long timeoutNanos;
     private final Runnable heartbeatSender;
     private final Runnable silenceHandler;
     private EventLoop.Timer timer;
     private int ticksSinceSend;
-    private long ticksSinceReceive;
+    private boolean hasReceived;
+    private long silenceNanos;
 
     /**
      * Starts to monitor. Must be called on {@code loop}.
@@ -42,7 +40,8 @@ public final class HeartbeatMonitor {
             Runnable silenceHandler) {
         this.loop = loop;
         this.tickNanos = heartbeatInterval.toNanos() / TICKS_PER_HEARTBEAT;
-        this.timeoutTickCount = silenceTimeout.toNanos() / tickNanos;
+        this.clock = new PauseTolerantClock(loop, tickNanos);
+        this.timeoutNanos = silenceTimeout.toNanos();
         this.heartbeatSender = heartbeatSender;
         this.silenceHandler = silenceHandler;
         this.timer = scheduleTick();
@@ -61,7 +60,7 @@ public final class HeartbeatMonitor {
 
     /** Records that a message of any kind arrived. */
     public void recordReceive() {
-        ticksSinceReceive = 0;
+        hasReceived = true;
     }
 
     /** Stops the monitor. Idempotent, and allowed inside the callbacks. */
@@ -77,7 +76,11 @@ public final class HeartbeatMonitor {
     }
 
     private void handleTick() {
-        if (++ticksSinceReceive > timeoutTickCount) {
+        long stepNanos = clock.advanceClock();
+        silenceNanos = hasReceived ? 0 : silenceNanos + stepNanos;
+        hasReceived = false;
+        // Ticks are rounded, so the nearest one counts.
+        if (silenceNanos > timeoutNanos - tickNanos / 2) {
             silenceHandler.run();
             return;
         }

@@ -5,6 +5,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -16,12 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Matches read responses to requests. Timeouts count timer ticks, so a pause of this process is one tick. */
+/** Matches read responses to requests. */
 final class ReadConnection implements ConnectionListener<ReadResponse> {
     private static final long TICK_NANOS = Duration.ofMillis(500).toNanos();
-    private static final int MAX_UNUSED_TICK_COUNT = 60;
+    private static final long MAX_UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private record PendingRead(ReadRequest request, long sendTick, ReadListener listener) {}
+    private record PendingRead(ReadRequest request, long sendNanos, ReadListener listener) {}
 
     private final EventLoop loop;
     private final String address;
@@ -29,14 +30,15 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     private final Runnable closeHandler;
     private final Map<Long, PendingRead> pendingReads = new LinkedHashMap<>();
     private final Connection<ReadRequest> connection;
+    private final PauseTolerantClock clock;
     private EventLoop.Timer timer;
-    private long currentTick;
-    private long lastSendTick;
-    private long lastReceiveTick;
+    private long lastSendNanos;
+    private long lastReceiveNanos;
     private long lastRequestId;
 
     ReadConnection(EventLoop loop, Network network, String address, Duration timeout, Runnable closeHandler) {
         this.loop = loop;
+        this.clock = new PauseTolerantClock(loop, TICK_NANOS);
         this.address = address;
         this.timeout = timeout;
         this.closeHandler = closeHandler;
@@ -46,8 +48,8 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
 
     void sendRead(ReadRequest.Builder requestBuilder, ReadListener listener) {
         ReadRequest request = requestBuilder.setRequestId(++lastRequestId).build();
-        lastSendTick = currentTick;
-        pendingReads.put(request.getRequestId(), new PendingRead(request, currentTick, listener));
+        lastSendNanos = clock.getNanos();
+        pendingReads.put(request.getRequestId(), new PendingRead(request, lastSendNanos, listener));
         connection.send(request);
     }
 
@@ -61,7 +63,7 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
 
     @Override
     public void onMessage(ReadResponse response, ByteBuf payload) {
-        lastReceiveTick = currentTick;
+        lastReceiveNanos = clock.getNanos();
         PendingRead read = pendingReads.remove(response.getRequestId());
         if (read == null) {
             return;
@@ -92,20 +94,20 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     }
 
     private void handleTick() {
-        currentTick++;
-        if (pendingReads.isEmpty() && currentTick - lastSendTick > MAX_UNUSED_TICK_COUNT) {
+        long nowNanos = clock.getNanos();
+        if (pendingReads.isEmpty() && nowNanos - lastSendNanos > MAX_UNUSED_NANOS) {
             close();
             return;
         }
         timer = loop.schedule(TICK_NANOS, this::handleTick);
         while (!pendingReads.isEmpty()) {
             PendingRead oldestRead = pendingReads.values().iterator().next();
-            if (!hasTimedOut(oldestRead.sendTick)) {
+            if (!hasTimedOut(oldestRead.sendNanos)) {
                 return;
             }
             Failure failure = LeaseFsException.createFailure(
                     ErrorCode.TIMEOUT, "chunk server %s did not answer a read in %d ms", address, timeout.toMillis());
-            if (hasTimedOut(lastReceiveTick)) {
+            if (hasTimedOut(lastReceiveNanos)) {
                 onClose(failure);
                 return;
             }
@@ -114,7 +116,7 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
         }
     }
 
-    private boolean hasTimedOut(long startTick) {
-        return (currentTick - startTick - 1) * TICK_NANOS >= timeout.toNanos();
+    private boolean hasTimedOut(long startNanos) {
+        return clock.getNanos() - startNanos >= timeout.toNanos();
     }
 }

@@ -23,12 +23,6 @@ public interface EventLoop extends Executor {
     /** Runs {@code task} on this loop after {@code delayNanos}. Only the loop's thread may call it. */
     Timer schedule(long delayNanos, Runnable task);
 
-    /**
-     * Allows the idle loop to defer messages, tasks and timers by up to {@code intervalNanos}, which saves CPU time. The
-     * initial value is 0. Only the loop's thread may call it.
-     */
-    default void setWakeUpInterval(long intervalNanos) {}
-
     /** A scheduled task. */
     interface Timer {
         /** Prevents the task from running, if it has not run. Only the loop's thread may call it. */

@@ -1,5 +1,6 @@
 package io.leasefs.protocol.runtime;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,4 +21,15 @@ public interface Network {
             Protocol<Q, R> protocol,
             Supplier<EventLoop> loopSupplier,
             Function<Connection<R>, ConnectionListener<Q>> acceptor);
+
+    /**
+     * Returns the last known IP address of the host name in {@code address}, or no bytes. It starts a lookup without
+     * waiting for it, so a later connection to that host survives an outage of the name service.
+     */
+    default ByteString findIpAddress(String address) {
+        return ByteString.EMPTY;
+    }
+
+    /** Gives the IP address to connect to if the host name in {@code address} cannot be resolved. It may be empty. */
+    default void addFallbackAddress(String address, ByteString ipAddress) {}
 }

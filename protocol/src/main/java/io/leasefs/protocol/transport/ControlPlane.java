@@ -22,6 +22,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +59,7 @@ final class ControlPlane implements AutoCloseable {
 
     private final HandshakeInterceptor handshakeInterceptor;
     private final TransportSecurity security;
+    private final HostResolver resolver;
     private final UnauthenticatedSockets unauthenticatedSockets;
     private final List<Acceptor<?, ?>> acceptors = new ArrayList<>();
     private final Set<ManagedChannel> channels = ConcurrentHashMap.newKeySet();
@@ -65,7 +67,8 @@ final class ControlPlane implements AutoCloseable {
     private final Map<String, EventLoopGroup> ioGroupsByName = new HashMap<>();
     private @Nullable Server server;
 
-    ControlPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets) {
+    ControlPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets, HostResolver resolver) {
+        this.resolver = resolver;
         this.security = security;
         this.unauthenticatedSockets = unauthenticatedSockets;
         this.handshakeInterceptor = new HandshakeInterceptor(clusterId);
@@ -151,12 +154,11 @@ final class ControlPlane implements AutoCloseable {
 
     /** Shared channels have their own thread at both ends, so that thousands of accepted sockets do not delay them. */
     ManagedChannel createSharedChannel(String address) {
-        NettyChannelBuilder builder = createChannelBuilder(address, getPeerGroup())
+        ManagedChannel channel = new ReconnectingChannel(() -> createChannelBuilder(address, getPeerGroup())
                 .channelFactory(() -> PeerSocketRouter.markAsPeer(security.createClientChannel()))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                .keepAliveWithoutCalls(true);
-        ManagedChannel channel = new ReconnectingChannel(builder::build);
+                .keepAliveWithoutCalls(true).build());
         channels.removeIf(ManagedChannel::isTerminated);
         channels.add(channel);
         return channel;
@@ -188,11 +190,16 @@ final class ControlPlane implements AutoCloseable {
 
     private NettyChannelBuilder createChannelBuilder(String address, EventLoopGroup group) {
         InetSocketAddress socketAddress = Sockets.parseAddress(address);
+        InetAddress knownAddress =
+                socketAddress.isUnresolved() ? resolver.findKnownAddress(socketAddress.getHostString()) : null;
+        if (knownAddress != null) {
+            socketAddress = new InetSocketAddress(knownAddress, socketAddress.getPort());
+        }
         SslContext tlsContext = security.getClientContext();
         var credentials = tlsContext == null
                 ? InsecureChannelCredentials.create()
                 : NettySslContextChannelCredentials.create(tlsContext);
-        // gRPC resolves a host name on a thread of its own.
+        // gRPC resolves a new host name on a thread of its own.
         NettyChannelBuilder builder = socketAddress.isUnresolved()
                 ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
                 : NettyChannelBuilder.forAddress(socketAddress, credentials);

@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and accepts the TCP sockets of {@link DataConnection}s. Thread-safe. */
 final class DataPlane implements AutoCloseable {
-    private static final int RESOLVER_THREAD_COUNT = 4;
-    private static final int MAX_PENDING_RESOLUTIONS = 65_536;
     private static final WriteBufferWaterMark WATERMARKS =
             new WriteBufferWaterMark(Sockets.HIGH_WATERMARK_BYTES / 2, Sockets.HIGH_WATERMARK_BYTES);
 
@@ -55,21 +53,15 @@ final class DataPlane implements AutoCloseable {
     private final UnauthenticatedSockets unauthenticatedSockets;
     private final Map<String, Acceptor<?, ?>> acceptors = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
-    private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
-            RESOLVER_THREAD_COUNT,
-            RESOLVER_THREAD_COUNT,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_PENDING_RESOLUTIONS),
-            new DefaultThreadFactory("leasefs-resolver", true));
+    private final HostResolver resolver;
 
     private @Nullable EventLoopPool acceptPool;
 
-    DataPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets) {
+    DataPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets, HostResolver resolver) {
         this.security = security;
         this.unauthenticatedSockets = unauthenticatedSockets;
         this.clusterId = clusterId;
-        resolver.allowCoreThreadTimeOut(true);
+        this.resolver = resolver;
     }
 
     void addAcceptor(Acceptor<?, ?> acceptor) {
@@ -123,11 +115,14 @@ final class DataPlane implements AutoCloseable {
             connectChannel(channel, socketAddress, connection);
             return connection;
         }
-        try {
-            resolver.execute(() -> resolveAndConnect(channel, socketAddress, connection));
-        } catch (RejectedExecutionException error) {
-            connection.failConnection(error);
-        }
+        resolver.resolveHost(socketAddress.getHostString())
+                .whenComplete((ipAddress, error) -> loop.tryExecute(() -> {
+                    if (error == null) {
+                        connectChannel(channel, new InetSocketAddress(ipAddress, socketAddress.getPort()), connection);
+                    } else {
+                        connection.failConnection(error);
+                    }
+                }));
         return connection;
     }
 
@@ -136,7 +131,6 @@ final class DataPlane implements AutoCloseable {
         if (acceptPool != null) {
             acceptPool.close();
         }
-        resolver.shutdownNow();
         for (Channel channel : channels) {
             if (!channel.eventLoop().isShuttingDown()) {
                 channel.close();
@@ -178,15 +172,6 @@ final class DataPlane implements AutoCloseable {
         }
         channels.add(channel);
         channel.closeFuture().addListener(closure -> channels.remove(channel));
-    }
-
-    private static void resolveAndConnect(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {
-        try {
-            InetSocketAddress resolvedAddress = Sockets.resolveAddress(address);
-            connection.loop.tryExecute(() -> connectChannel(channel, resolvedAddress, connection));
-        } catch (UnknownHostException error) {
-            connection.loop.tryExecute(() -> connection.failConnection(error));
-        }
     }
 
     private static void connectChannel(Channel channel, InetSocketAddress address, DataConnection<?, ?> connection) {

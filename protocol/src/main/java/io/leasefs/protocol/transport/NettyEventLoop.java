@@ -17,18 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class NettyEventLoop implements EventLoop {
     static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    private final WakeUpCoalescer coalescer = new WakeUpCoalescer();
     private final IoEventLoop ioLoop;
     private final UncaughtExceptionHandler exceptionHandler;
     private @Nullable RandomGenerator random;
 
     NettyEventLoop(ThreadFactory threadFactory, UncaughtExceptionHandler exceptionHandler) {
         // A Netty group would report its termination on a non-daemon thread, which delays JVM exit by a second.
-        this.ioLoop = new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoFactory(() -> coalescer));
+        this.ioLoop = new SingleThreadIoEventLoop(null, threadFactory, Sockets.createIoFactory());
         this.exceptionHandler = exceptionHandler;
     }
 
-    /** Wraps {@code ioLoop}, on which {@link #setWakeUpInterval} has no effect. */
+    /** Wraps {@code ioLoop}. */
     NettyEventLoop(IoEventLoop ioLoop, UncaughtExceptionHandler exceptionHandler) {
         this.ioLoop = ioLoop;
         this.exceptionHandler = exceptionHandler;
@@ -69,11 +68,6 @@ final class NettyEventLoop implements EventLoop {
     public Timer schedule(long delayNanos, Runnable task) {
         Future<?> future = ioLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
-    }
-
-    @Override
-    public void setWakeUpInterval(long intervalNanos) {
-        coalescer.setIntervalNanos(intervalNanos);
     }
 
     IoEventLoop getIoLoop() {

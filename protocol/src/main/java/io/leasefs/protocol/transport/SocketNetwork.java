@@ -12,8 +12,13 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.Protocol;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -22,6 +27,7 @@ import java.util.function.Supplier;
  * to it must come from an {@link EventLoopPool}. Close it before that pool. Thread-safe.
  */
 public final class SocketNetwork implements Network, AutoCloseable {
+    private final HostResolver resolver;
     private final DataPlane dataPlane;
     private final ControlPlane controlPlane;
     private final TransportSecurity security;
@@ -34,12 +40,17 @@ public final class SocketNetwork implements Network, AutoCloseable {
     }
 
     SocketNetwork(String clusterId, TransportSecurity security, long handshakeTimeoutMillis) {
+        this(clusterId, security, handshakeTimeoutMillis, InetAddress::getByName);
+    }
+
+    SocketNetwork(String clusterId, TransportSecurity security, long handshakeTimeoutMillis, HostResolver.NameService nameService) {
+        this.resolver = new HostResolver(nameService);
         Preconditions.checkArgument(
                 clusterId.getBytes(UTF_8).length <= Handshake.MAX_NAME_BYTES,
                 "clusterId is longer than %s bytes of UTF-8",
                 Handshake.MAX_NAME_BYTES);
-        this.dataPlane = new DataPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis));
-        this.controlPlane = new ControlPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis));
+        this.dataPlane = new DataPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
+        this.controlPlane = new ControlPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
         this.security = security;
     }
 
@@ -73,6 +84,42 @@ public final class SocketNetwork implements Network, AutoCloseable {
         switch (protocol.plane()) {
             case DATA -> dataPlane.addAcceptor(new Acceptor<>(protocol, loopSupplier, acceptor));
             case CONTROL -> controlPlane.addAcceptor(new Acceptor<>(protocol, loopSupplier, acceptor));
+        }
+    }
+
+    /** Blocks until the lookup of the host name in {@code address} has ended, whatever its outcome. */
+    public void waitForLookup(String address) {
+        findHostName(address)
+                .ifPresent(host -> resolver.resolveHost(host).exceptionally(error -> null).join());
+    }
+
+    @Override
+    public ByteString findIpAddress(String address) {
+        InetAddress ipAddress = findHostName(address).map(resolver::findKnownAddress).orElse(null);
+        return ipAddress == null ? ByteString.EMPTY : ByteString.copyFrom(ipAddress.getAddress());
+    }
+
+    @Override
+    public void addFallbackAddress(String address, ByteString ipAddress) {
+        if (ipAddress.isEmpty()) {
+            return;
+        }
+        try {
+            InetAddress fallback = InetAddress.getByAddress(ipAddress.toByteArray());
+            findHostName(address).ifPresent(host -> resolver.addFallback(host, fallback));
+        } catch (UnknownHostException error) {
+            // It has neither 4 nor 16 bytes, so the name service stays the only source.
+        }
+    }
+
+    /** Returns nothing for an IP literal, and for a malformed address, which fails when it is connected to. */
+    private static Optional<String> findHostName(String address) {
+        try {
+            return Optional.of(Sockets.parseAddress(address))
+                    .filter(InetSocketAddress::isUnresolved)
+                    .map(InetSocketAddress::getHostString);
+        } catch (IllegalArgumentException error) {
+            return Optional.empty();
         }
     }
 
@@ -113,6 +160,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        resolver.close();
         dataPlane.close();
         controlPlane.close();
     }

@@ -16,6 +16,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.leasefs.protocol.runtime.Protocol.Plane;
 import io.leasefs.protocol.transport.LoopbackFixture.Endpoint;
+import java.net.InetAddress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -125,7 +126,7 @@ final class ControlPlaneTest {
                 var plane = new ControlPlane(
                         CLUSTER_ID,
                         fixture.clientSecurity,
-                        new UnauthenticatedSockets(fixture.handshakeTimeoutMillis))) {
+                        new UnauthenticatedSockets(fixture.handshakeTimeoutMillis), new HostResolver(InetAddress::getByName))) {
             var endpoint = new Endpoint(fixture.clientLoop);
             NettyEventLoop loop = NettyEventLoop.castLoop(fixture.clientLoop);
             endpoint.runOnLoop(

@@ -43,17 +43,6 @@ final class EventLoopPoolTest {
     }
 
     @Test
-    void runsTasksAndTimersWhileWakeUpsAreCoalesced() throws InterruptedException {
-        loop.execute(() -> loop.setWakeUpInterval(TimeUnit.MILLISECONDS.toNanos(2)));
-        for (int index = 0; index < 50; index++) {
-            String event = "timer " + index;
-            long delayNanos = index * 100_000L;
-            loop.execute(() -> loop.schedule(delayNanos, () -> events.add(event)));
-            assertThat(takeElement(events)).isEqualTo(event);
-        }
-    }
-
-    @Test
     void reportsExceptionsOfTasksAndTimers() throws InterruptedException {
         loop.execute(() -> {
             loop.schedule(0, () -> {
