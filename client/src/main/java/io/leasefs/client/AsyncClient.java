@@ -194,11 +194,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<AsyncReader> openFile(String path) {
-        return openFile(path, pickReaderGroup());
-    }
-
-    CompletableFuture<AsyncReader> openFile(String path, ReaderGroup group) {
-        return callWithPath(path, new ReaderGroup(group, config.token())::openReader);
+        return callWithPath(path, pickReaderGroup()::openReader);
     }
 
     public CompletableFuture<FileStatus> getStatus(String path) {
@@ -502,7 +498,7 @@ public final class AsyncClient {
                 .openWriter(config.token(), path, edit);
     }
 
-    ReaderGroup pickReaderGroup() {
+    private ReaderGroup pickReaderGroup() {
         return new ReaderGroup(
                 readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size())), config.token());
     }

@@ -37,7 +37,6 @@ public final class LeaseFsClient implements Closeable {
     private final EventLoopPool loops;
     private final SocketNetwork network;
     private final AsyncClient client;
-    private final StreamLoopPool streamLoops;
     private boolean ownsOpenResources;
 
     private LeaseFsClient(ClientConfig config) {
@@ -50,14 +49,12 @@ public final class LeaseFsClient implements Closeable {
                 network,
                 PooledByteBufAllocator.DEFAULT,
                 config);
-        this.streamLoops = new StreamLoopPool(network, client::pickReaderGroup, 2 * config.ioThreadCount());
         this.ownsOpenResources = true;
     }
 
     private LeaseFsClient(LeaseFsClient parent, Token token) {
         this.loops = parent.loops;
         this.network = parent.network;
-        this.streamLoops = parent.streamLoops;
         this.client = parent.client.withToken(token);
     }
 
@@ -100,13 +97,7 @@ public final class LeaseFsClient implements Closeable {
 
     /** Opens a file for reading. The stream covers every flush that completed before this call. */
     public LeaseFsInputStream openFile(String path) throws IOException {
-        StreamLoopPool.Assignment assignment = streamLoops.assignLoop();
-        try {
-            return new LeaseFsInputStream(waitForResult(client.openFile(path, assignment.getGroup())), assignment);
-        } catch (IOException | RuntimeException error) {
-            assignment.releaseLoop();
-            throw error;
-        }
+        return new LeaseFsInputStream(waitForResult(client.openFile(path)));
     }
 
     /** Returns the status of a path. The length of an open file is its visible length. */
@@ -287,7 +278,6 @@ public final class LeaseFsClient implements Closeable {
         if (ownsOpenResources) {
             ownsOpenResources = false;
             client.close().join();
-            streamLoops.close();
             network.close();
             loops.close();
         }

@@ -17,16 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaseFsInputStream extends InputStream {
     private final AsyncReader reader;
-    private final StreamLoopPool.Assignment loopAssignment;
     private final ReentrantLock cursorLock = new ReentrantLock();
     private final ReadCursor cursor;
     private volatile long position;
     private volatile boolean isFollowing;
     private volatile @Nullable CompletableFuture<?> pendingBlock;
 
-    LeaseFsInputStream(AsyncReader reader, StreamLoopPool.Assignment loopAssignment) {
+    LeaseFsInputStream(AsyncReader reader) {
         this.reader = reader;
-        this.loopAssignment = loopAssignment;
         this.cursor = reader.createCursor(0, true);
     }
 
@@ -54,7 +52,7 @@ public final class LeaseFsInputStream extends InputStream {
             }
             int byteCount = 0;
             while (byteCount == 0) {
-                CompletableFuture<?> block = loopAssignment.runRead(() -> cursor.requestBytes(target.remaining()));
+                CompletableFuture<?> block = cursor.requestBytes(target.remaining());
                 if (!block.isDone() || block.isCompletedExceptionally()) {
                     waitForBlock(block.copy());
                 }
@@ -190,7 +188,6 @@ public final class LeaseFsInputStream extends InputStream {
         cursorLock.lock();
         try {
             cursor.close();
-            loopAssignment.releaseLoop();
         } finally {
             cursorLock.unlock();
         }

@@ -27,7 +27,6 @@ public final class AsyncReader {
     private final FileLayout layout;
     private final FileFollower follower;
     private final LayoutRenewer renewer;
-    private final ReadAheadPolicy readAheadPolicy;
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
     private volatile boolean isClosed;
@@ -40,7 +39,6 @@ public final class AsyncReader {
         this.follower = new FileFollower(group, fileId, layout);
         this.renewer = new LayoutRenewer(group, fileId, layout);
         renewer.recordRead(0);
-        this.readAheadPolicy = group.createReadAheadPolicy();
         this.replicaRotation = loop.getEventLoop().getRandom().nextInt(Protocols.REPLICA_COUNT);
     }
 
@@ -101,7 +99,7 @@ public final class AsyncReader {
     /** Returns a cursor at {@code offset}, which the caller must close. */
     public ReadCursor createCursor(long offset, boolean hasReadAhead) {
         return new ReadCursor(
-                this, group.getReadAheadBudget(), offset, hasReadAhead ? readAheadPolicy::getLimitBytes : () -> 0);
+                this, group.getReadAheadBudget(), offset, hasReadAhead ? group.getReadAheadBytes() : 0);
     }
 
     /** Fails pending waits and all later calls. */
@@ -123,10 +121,6 @@ public final class AsyncReader {
 
     FileLayout getLayout() {
         return layout;
-    }
-
-    ReadAheadPolicy getReadAheadPolicy() {
-        return readAheadPolicy;
     }
 
     int getReplicaRotation() {

@@ -215,7 +215,6 @@ final class BlockFetch implements ClientLoop.Operation {
                     if (!isFinished && offset == block.getEndOffset()) {
                         long latencyNanos = loop.getNanoTime() - startNanos;
                         group.getHedgeTimeout().recordLatency(latencyNanos);
-                        reader.getReadAheadPolicy().recordLatency(latencyNanos);
                         group.getSuspects().recordResponse(List.of(server));
                         acceptPackets(packets, limitOffset);
                     }

@@ -23,20 +23,9 @@ public final class ReadBalancer {
     private static final long MIN_IMBALANCE_BYTES = 1 << 20;
 
     private final ImmutableMap<ClientLoop, AtomicLong> pendingBytesByLoop;
-    private final BooleanSupplier isPinned;
 
     public ReadBalancer(List<ClientLoop> loops) {
         pendingBytesByLoop = Maps.toMap(loops, loop -> new AtomicLong());
-        isPinned = () -> false;
-    }
-
-    /** Creates the balancer of {@code privateLoop}, to which {@code parent} moves no reads. */
-    ReadBalancer(ReadBalancer parent, ClientLoop privateLoop, BooleanSupplier isPinned) {
-        this.pendingBytesByLoop = ImmutableMap.<ClientLoop, AtomicLong>builder()
-                .put(privateLoop, new AtomicLong())
-                .putAll(parent.pendingBytesByLoop)
-                .buildOrThrow();
-        this.isPinned = isPinned;
     }
 
     /** Must be called on {@code callerLoop}, where {@code listener} then runs unless the client closes first. */
@@ -46,13 +35,9 @@ public final class ReadBalancer {
         runOnLoop(callerLoop, readLoop, () -> readLoop.getReadPool().readPackets(address, request, pendingRead));
     }
 
-    boolean isPinned() {
-        return isPinned.getAsBoolean();
-    }
-
     private ClientLoop selectLoop(ClientLoop callerLoop) {
         long callerBytes = getPendingBytes(callerLoop).get();
-        if (callerBytes < MIN_IMBALANCE_BYTES || isPinned()) {
+        if (callerBytes < MIN_IMBALANCE_BYTES) {
             return callerLoop;
         }
         ClientLoop leastLoadedLoop = Collections.min(

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
  * A position in a file and the blocks that are being fetched from there on. Read-ahead grows with the length of the
@@ -21,13 +20,13 @@ public final class ReadCursor implements AutoCloseable {
 
     private final AsyncReader reader;
     private final MemoryBudget budget;
-    private final LongSupplier maxReadAheadBytes;
+    private final long maxReadAheadBytes;
     private final Deque<PendingBlock> blocks = new ArrayDeque<>();
     private long position;
     private long runStartOffset;
     private long expectedEndOffset;
 
-    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, LongSupplier maxReadAheadBytes) {
+    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, long maxReadAheadBytes) {
         this.reader = reader;
         this.budget = budget;
         this.position = position;
@@ -66,7 +65,7 @@ public final class ReadCursor implements AutoCloseable {
         long length = reader.getLength();
         long demandEndOffset = Math.min(length, position + Math.min(byteCount, MAX_DEMAND_BYTES));
         long readAheadBytes = Math.min(
-                maxReadAheadBytes.getAsLong(),
+                maxReadAheadBytes,
                 position < expectedEndOffset
                         ? Math.max(0, expectedEndOffset - demandEndOffset)
                         : 2 * (position - runStartOffset));
@@ -117,7 +116,7 @@ public final class ReadCursor implements AutoCloseable {
 
     /** Returns the offset beyond which no block should be rounded up. */
     private long computeBlockLimit(int byteCount) {
-        if (maxReadAheadBytes.getAsLong() == 0) {
+        if (maxReadAheadBytes == 0) {
             return position + Math.max(byteCount, MIN_BLOCK_BYTES);
         }
         return position < expectedEndOffset ? expectedEndOffset : Long.MAX_VALUE;

@@ -57,18 +57,6 @@ public final class ReaderGroup {
         this.hedgeTimeout = parent.hedgeTimeout;
     }
 
-    /** Returns a group on {@code privateLoop}, whose reads stay on that loop while {@code isPinned} is true. */
-    public ReaderGroup withPrivateLoop(ClientLoop privateLoop, BooleanSupplier isPinned) {
-        return new ReaderGroup(
-                privateLoop,
-                metadata,
-                readAheadBudget,
-                suspects,
-                new ReadBalancer(balancer, privateLoop, isPinned),
-                operationTimeout,
-                readAheadBytes);
-    }
-
     /** Returns a reader that knows the file's visible length. Any thread may call it. */
     public CompletableFuture<AsyncReader> openReader(String path) {
         ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
@@ -138,8 +126,8 @@ public final class ReaderGroup {
         return operationTimeout;
     }
 
-    ReadAheadPolicy createReadAheadPolicy() {
-        return new ReadAheadPolicy(loop.getEventLoop()::getNanoTime, readAheadBytes, balancer::isPinned);
+    long getReadAheadBytes() {
+        return readAheadBytes;
     }
 
     AdaptiveTimeout getHedgeTimeout() {

@@ -66,9 +66,6 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         super(loop, receivedPrototype, peerAddress, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
         this.channel = channel;
         this.receiveBuffer = channel.attr(ReceiveBuffer.ATTRIBUTE).get();
-        if (LendableLoop.isLendable(loop)) {
-            receiveBuffer.limitReadsToOneFrame();
-        }
         this.hasTls = channel.pipeline().get(SslHandler.class) != null;
         this.expectedHandshake = expectedHandshake;
         channel.pipeline().addLast(new ChannelEvents());

@@ -27,12 +27,6 @@ final class NettyEventLoop implements EventLoop {
         this.exceptionHandler = exceptionHandler;
     }
 
-    /** Wraps {@code ioLoop}. */
-    NettyEventLoop(IoEventLoop ioLoop, UncaughtExceptionHandler exceptionHandler) {
-        this.ioLoop = ioLoop;
-        this.exceptionHandler = exceptionHandler;
-    }
-
     static NettyEventLoop castLoop(EventLoop loop) {
         if (loop instanceof NettyEventLoop nettyLoop) {
             return nettyLoop;

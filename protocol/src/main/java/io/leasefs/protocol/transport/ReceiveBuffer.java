@@ -32,14 +32,6 @@ final class ReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
         super(MAX_READS_PER_EVENT);
     }
 
-    /**
-     * Limits each socket event to the two reads of one large frame. Later frames stay in the kernel, so that they do not
-     * evict this one from the processor's cache before the same thread consumes it.
-     */
-    void limitReadsToOneFrame() {
-        maxMessagesPerRead(2);
-    }
-
     /** Returns the buffer, whose readable bytes are the undecoded ones. */
     ByteBuf getBytes() {
         return bytes;

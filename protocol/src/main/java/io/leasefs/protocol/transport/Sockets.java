@@ -51,13 +51,7 @@ final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoFactory() {
-        return createIoFactory(DefaultSelectStrategyFactory.INSTANCE);
-    }
-
-    static IoHandlerFactory createIoFactory(SelectStrategyFactory strategyFactory) {
-        return Epoll.isAvailable()
-                ? EpollIoHandler.newFactory(0, strategyFactory)
-                : NioIoHandler.newFactory(SelectorProvider.provider(), strategyFactory);
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     static ChannelFactory<SocketChannel> getChannelFactory() {

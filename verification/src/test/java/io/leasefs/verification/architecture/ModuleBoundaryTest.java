@@ -33,7 +33,7 @@ class ModuleBoundaryTest {
                     "|",
                     "cli|http|gateway|monitoring",
                     "protocol\\.(transport|config|credentials|security\\.Token)",
-                    "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls|StreamLoopPool)",
+                    "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|MetadataNode)",
                     "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
             + ")([.$].*)?");

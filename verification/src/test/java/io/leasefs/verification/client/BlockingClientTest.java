@@ -137,7 +137,7 @@ class BlockingClientTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"call was interrupted", "stream is closed", "client is closed"})
-    void blockedReadOnPrivateLoopEndsWithCause(String expectedMessage) throws Exception {
+    void blockedReadEndsWithCause(String expectedMessage) throws Exception {
         String path = "/blocked " + expectedMessage;
         writeFile(path, 1000);
         try (LeaseFsInputStream _ = client.openFile(path);
