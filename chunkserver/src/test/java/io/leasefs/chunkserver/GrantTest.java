@@ -8,6 +8,7 @@ import static io.leasefs.protocol.wire.ErrorCode.PERMISSION_DENIED;
 import static io.leasefs.testkit.SimulatedCredentials.GRANT_SIGNER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -21,11 +22,10 @@ import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
-import com.google.protobuf.ByteString;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.testkit.Scheduler;
-import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedCredentials;
+import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -43,7 +43,13 @@ final class GrantTest {
 
     @Test
     void acceptsOnlyIpAddressThatItsServerSigned() {
-        var verifier = new GrantVerifier(new SimulatedNetwork(new Scheduler(1)).addHost("server").startProcess().createLoop(), GRANT_SIGNER, POSITION);
+        var verifier = new GrantVerifier(
+                new SimulatedNetwork(new Scheduler(1))
+                        .addHost("server")
+                        .startProcess()
+                        .createLoop(),
+                GRANT_SIGNER,
+                POSITION);
         ByteString ipAddress = ByteString.copyFrom(new byte[] {127, 0, 0, 1});
         ServerEndpoint signed = verifier.signIpAddress(ServerEndpoint.newBuilder()
                 .setAddress("store-1:7401")
@@ -55,7 +61,8 @@ final class GrantTest {
                         signed.toBuilder().setIpAddress(ByteString.copyFrom(new byte[] {127, 0, 0, 2})),
                         signed.toBuilder().setAddress("store-2:7401"),
                         signed.toBuilder().clearIpSignature()))
-                .allMatch(altered -> verifier.findAuthenticIpAddress(altered.build()).isEmpty());
+                .allMatch(altered ->
+                        verifier.findAuthenticIpAddress(altered.build()).isEmpty());
     }
 
     @Test

@@ -48,6 +48,8 @@ public final class SimulatedDisk {
     private long usedBytes;
     private long minLatencyNanos = 50_000;
     private long maxLatencyNanos = 2_000_000;
+    private long serviceNanos;
+    private long busyEndNanos;
     private long stallEndNanos;
     private int failingSyncCount;
     private boolean isFull;
@@ -73,7 +75,7 @@ public final class SimulatedDisk {
         });
         return new AttachedDisk(
                 new MountedDisk(this, process),
-                task -> process.scheduleTask(drawLatencyNanos(), () -> {
+                task -> process.scheduleTask(serviceNanos > 0 ? occupyDevice(serviceNanos) : drawLatencyNanos(), () -> {
                     runAfterStall(process, task);
                 }));
     }
@@ -92,6 +94,17 @@ public final class SimulatedDisk {
     public void setLatency(Duration minimum, Duration maximum) {
         minLatencyNanos = minimum.toNanos();
         maxLatencyNanos = maximum.toNanos();
+    }
+
+    /** Makes the device serve one task at a time, each in {@code serviceTime}, as a hard disk does. It replaces the latency. */
+    public void setServiceTime(Duration serviceTime) {
+        serviceNanos = serviceTime.toNanos();
+    }
+
+    /** Queues an operation of {@code durationNanos} at the device, and returns the time until it has ended. */
+    public long occupyDevice(long durationNanos) {
+        busyEndNanos = Math.max(busyEndNanos, scheduler.getNanoTime()) + durationNanos;
+        return busyEndNanos - scheduler.getNanoTime();
     }
 
     /** Starts no task for {@code duration}. A duration of zero ends a stall. */

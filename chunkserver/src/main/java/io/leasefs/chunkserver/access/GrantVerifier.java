@@ -108,7 +108,9 @@ public final class GrantVerifier {
     public ServerEndpoint signIpAddress(ServerEndpoint endpoint) {
         return endpoint.getIpAddress().isEmpty()
                 ? endpoint
-                : endpoint.toBuilder().setIpSignature(computeIpSignature(endpoint)).build();
+                : endpoint.toBuilder()
+                        .setIpSignature(computeIpSignature(endpoint))
+                        .build();
     }
 
     /** Returns the {@code ip_address} of an endpoint that a writer has passed on, or no bytes if it is not authentic. */
@@ -124,7 +126,9 @@ public final class GrantVerifier {
     /** Signs a pipeline of one member in file 0. No such pipeline or file exists, so this grants nothing else. */
     private ByteString computeIpSignature(ServerEndpoint endpoint) {
         String ipText = HexFormat.of().formatHex(endpoint.getIpAddress().toByteArray());
-        ServerEndpoint member = endpoint.toBuilder().setAddress(endpoint.getAddress() + " " + ipText).build();
+        ServerEndpoint member = endpoint.toBuilder()
+                .setAddress(endpoint.getAddress() + " " + ipText)
+                .build();
         return signer.signCreateGrant(0, 0, List.of(member), LogPosition.getDefaultInstance())
                 .getSignature();
     }

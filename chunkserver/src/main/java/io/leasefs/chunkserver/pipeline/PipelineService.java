@@ -5,7 +5,6 @@ import io.leasefs.chunkserver.read.ReaderConnections;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.volume.VolumeSet;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.pipeline.PipelinePool;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;

@@ -6,8 +6,8 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -175,8 +175,12 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         isConnecting = false;
         hasNewResponse = true;
         response.getPipeline().getMembersList().forEach(this::addFallbackAddress);
-        response.getChunkList().getOpenChunksList().forEach(chunk -> chunk.getMembersList().forEach(this::addFallbackAddress));
-        response.getChunkList().getSealedChunksList().forEach(chunk -> chunk.getLocationsList().forEach(this::addFallbackAddress));
+        response.getChunkList()
+                .getOpenChunksList()
+                .forEach(chunk -> chunk.getMembersList().forEach(this::addFallbackAddress));
+        response.getChunkList()
+                .getSealedChunksList()
+                .forEach(chunk -> chunk.getLocationsList().forEach(this::addFallbackAddress));
         if (response.hasMembership()) {
             listener.onMembership(response.getMembership());
         }

@@ -11,7 +11,6 @@ import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
 public final class ReaderGroup {

@@ -3,7 +3,6 @@ package io.leasefs.metadata.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -15,6 +14,7 @@ import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportReceiver;
 import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.protocol.ChunkId;

@@ -67,7 +67,11 @@ final class ControlPlane implements AutoCloseable {
     private final Map<String, EventLoopGroup> ioGroupsByName = new HashMap<>();
     private @Nullable Server server;
 
-    ControlPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets, HostResolver resolver) {
+    ControlPlane(
+            String clusterId,
+            TransportSecurity security,
+            UnauthenticatedSockets unauthenticatedSockets,
+            HostResolver resolver) {
         this.resolver = resolver;
         this.security = security;
         this.unauthenticatedSockets = unauthenticatedSockets;
@@ -158,7 +162,8 @@ final class ControlPlane implements AutoCloseable {
                 .channelFactory(() -> PeerSocketRouter.markAsPeer(security.createClientChannel()))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                .keepAliveWithoutCalls(true).build());
+                .keepAliveWithoutCalls(true)
+                .build());
         channels.removeIf(ManagedChannel::isTerminated);
         channels.add(channel);
         return channel;

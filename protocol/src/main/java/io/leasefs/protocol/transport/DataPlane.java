@@ -22,17 +22,11 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and accepts the TCP sockets of {@link DataConnection}s. Thread-safe. */
@@ -57,7 +51,11 @@ final class DataPlane implements AutoCloseable {
 
     private @Nullable EventLoopPool acceptPool;
 
-    DataPlane(String clusterId, TransportSecurity security, UnauthenticatedSockets unauthenticatedSockets, HostResolver resolver) {
+    DataPlane(
+            String clusterId,
+            TransportSecurity security,
+            UnauthenticatedSockets unauthenticatedSockets,
+            HostResolver resolver) {
         this.security = security;
         this.unauthenticatedSockets = unauthenticatedSockets;
         this.clusterId = clusterId;

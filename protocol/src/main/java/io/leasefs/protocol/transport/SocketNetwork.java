@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.ManagedChannel;
 import io.grpc.ServerServiceDefinition;
@@ -12,7 +13,6 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.Protocol;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,14 +43,20 @@ public final class SocketNetwork implements Network, AutoCloseable {
         this(clusterId, security, handshakeTimeoutMillis, InetAddress::getByName);
     }
 
-    SocketNetwork(String clusterId, TransportSecurity security, long handshakeTimeoutMillis, HostResolver.NameService nameService) {
+    SocketNetwork(
+            String clusterId,
+            TransportSecurity security,
+            long handshakeTimeoutMillis,
+            HostResolver.NameService nameService) {
         this.resolver = new HostResolver(nameService);
         Preconditions.checkArgument(
                 clusterId.getBytes(UTF_8).length <= Handshake.MAX_NAME_BYTES,
                 "clusterId is longer than %s bytes of UTF-8",
                 Handshake.MAX_NAME_BYTES);
-        this.dataPlane = new DataPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
-        this.controlPlane = new ControlPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
+        this.dataPlane =
+                new DataPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
+        this.controlPlane =
+                new ControlPlane(clusterId, security, new UnauthenticatedSockets(handshakeTimeoutMillis), resolver);
         this.security = security;
     }
 
@@ -90,12 +96,14 @@ public final class SocketNetwork implements Network, AutoCloseable {
     /** Blocks until the lookup of the host name in {@code address} has ended, whatever its outcome. */
     public void waitForLookup(String address) {
         findHostName(address)
-                .ifPresent(host -> resolver.resolveHost(host).exceptionally(error -> null).join());
+                .ifPresent(host ->
+                        resolver.resolveHost(host).exceptionally(error -> null).join());
     }
 
     @Override
     public ByteString findIpAddress(String address) {
-        InetAddress ipAddress = findHostName(address).map(resolver::findKnownAddress).orElse(null);
+        InetAddress ipAddress =
+                findHostName(address).map(resolver::findKnownAddress).orElse(null);
         return ipAddress == null ? ByteString.EMPTY : ByteString.copyFrom(ipAddress.getAddress());
     }
 

@@ -16,8 +16,8 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.leasefs.protocol.runtime.Protocol.Plane;
 import io.leasefs.protocol.transport.LoopbackFixture.Endpoint;
-import java.net.InetAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -126,7 +126,8 @@ final class ControlPlaneTest {
                 var plane = new ControlPlane(
                         CLUSTER_ID,
                         fixture.clientSecurity,
-                        new UnauthenticatedSockets(fixture.handshakeTimeoutMillis), new HostResolver(InetAddress::getByName))) {
+                        new UnauthenticatedSockets(fixture.handshakeTimeoutMillis),
+                        new HostResolver(InetAddress::getByName))) {
             var endpoint = new Endpoint(fixture.clientLoop);
             NettyEventLoop loop = NettyEventLoop.castLoop(fixture.clientLoop);
             endpoint.runOnLoop(

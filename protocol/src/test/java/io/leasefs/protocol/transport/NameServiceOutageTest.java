@@ -62,7 +62,8 @@ class NameServiceOutageTest {
             var client = fixture.connectClient(network, fixture.protocol, address);
             fixture.clientLoop.execute(() -> client.connection.send(BytesValue.of(LOOPBACK)));
 
-            assertThat(takeElement(takeElement(fixture.acceptedEndpoints).messages).message())
+            assertThat(takeElement(takeElement(fixture.acceptedEndpoints).messages)
+                            .message())
                     .isEqualTo(BytesValue.of(LOOPBACK));
         }
     }

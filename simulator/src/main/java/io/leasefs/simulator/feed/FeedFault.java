@@ -1,0 +1,94 @@
+package io.leasefs.simulator.feed;
+
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import io.leasefs.testkit.servers.SimulatedMetadataServer;
+import java.time.Duration;
+import java.util.List;
+
+/** The faults of a {@link FeedSimulation}. None of them ends, unless it says so. */
+enum FeedFault {
+    NONE,
+    SERVER_KILLED,
+    SERVER_PAUSED,
+    RACK_CUT_OFF,
+    SLOW_DISK,
+    TWO_SLOW_DISKS,
+    HUNG_DISK,
+    /** 5% of one server's messages wait for a retransmission of 200 ms. */
+    PACKET_LOSS,
+    ROLL_OVER,
+    ROLL_OVER_LEADER_PAUSED,
+    NO_LEADER,
+    /** All chunk servers are killed, and start 3 s later. Waits count from that start. */
+    ALL_RESTARTED;
+
+    private static final Duration FAILOVER_TIME = Duration.ofMillis(500);
+    private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
+
+    Duration getDuration() {
+        return Duration.ofSeconds(this == NO_LEADER ? 120 : 16);
+    }
+
+    Duration getOutage() {
+        return Duration.ofSeconds(this == ALL_RESTARTED ? 3 : 0);
+    }
+
+    boolean rollsOver() {
+        return this == ROLL_OVER || this == ROLL_OVER_LEADER_PAUSED;
+    }
+
+    void injectFault(SimulatedCluster cluster) {
+        List<SimulatedChunkServer> servers = cluster.getChunkServers();
+        SimulatedChunkServer server = servers.getFirst();
+        switch (this) {
+            case NONE, ROLL_OVER -> {}
+            case SERVER_KILLED -> server.crashProcess();
+            case SERVER_PAUSED -> server.pauseProcess();
+            case RACK_CUT_OFF ->
+                servers.stream()
+                        .filter(other -> other.getFailureDomain().equals(server.getFailureDomain()))
+                        .forEach(cluster::isolateNode);
+            case SLOW_DISK, TWO_SLOW_DISKS ->
+                servers.subList(0, this == SLOW_DISK ? 1 : 2)
+                        .forEach(slowServer -> slowServer
+                                .getDisks()
+                                .getFirst()
+                                .setServiceTime(FeedSimulation.SYNC_TIME.multipliedBy(15)));
+            case HUNG_DISK -> server.getDisks().getFirst().stallFor(Duration.ofHours(1));
+            case PACKET_LOSS -> delayMessages(cluster, server);
+            case ROLL_OVER_LEADER_PAUSED -> pauseLeader(cluster);
+            case NO_LEADER -> cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+            case ALL_RESTARTED -> {
+                servers.forEach(SimulatedNode::crashProcess);
+                cluster.getScheduler()
+                        .schedule(getOutage().toNanos(), () -> servers.forEach(SimulatedNode::startProcess));
+            }
+        }
+    }
+
+    private static void delayMessages(SimulatedCluster cluster, SimulatedChunkServer server) {
+        cluster.getNetwork().observeSends(lost -> {
+            if (lost.source().equals(server.getHost()) && cluster.getScheduler().drawChance(0.05)) {
+                MessageRule rule = cluster.getNetwork()
+                        .holdMessages(envelope -> envelope.connectionId() == lost.connectionId()
+                                && envelope.source().equals(lost.source()));
+                cluster.getScheduler().schedule(RETRANSMISSION_TIMEOUT.toNanos(), rule::removeRule);
+            }
+        });
+    }
+
+    private static void pauseLeader(SimulatedCluster cluster) {
+        SimulatedMetadataServer leader = cluster.findLeader().orElseThrow();
+        leader.pauseProcess();
+        cluster.getScheduler().schedule(FAILOVER_TIME.toNanos(), () -> {
+            for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
+                if (cluster.findLeader().filter(other -> !other.equals(leader)).isEmpty()) {
+                    cluster.getLogGroup().electMember(server.getLogMember());
+                }
+            }
+        });
+    }
+}
