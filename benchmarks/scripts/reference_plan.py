@@ -54,6 +54,7 @@ class Plan:
     # One chunk server each. They are assigned to the failure domains in turn.
     chunk_hosts: list[str]
     generator_hosts: list[str]
+    reader_hosts: list[str]
     domain_count: int
     scenario_names: list[str]
     writes_per_flush: int
@@ -73,12 +74,15 @@ class Plan:
     def get_duration_seconds(self) -> int:
         return sum(period["seconds"] for period in self.list_periods())
 
+    def list_load_hosts(self) -> list[str]:
+        return self.generator_hosts + self.reader_hosts
+
     def get_feed_count(self) -> int:
         return round(self.feeds_per_server * len(self.chunk_hosts))
 
     def estimate_stored_bytes(self) -> float:
         feed_bytes = FEED_BYTES_PER_SECOND * (WARM_UP_SECONDS + self.get_duration_seconds()) + (32 << 20)
-        return 3 * (self.get_feed_count() * feed_bytes + 2 * len(self.generator_hosts) * (DATA_SET_MIB << 20))
+        return 3 * (self.get_feed_count() * feed_bytes + 2 * len(self.reader_hosts) * (DATA_SET_MIB << 20))
 
     def select_hosts(self, target: str, period_index: int) -> list[str]:
         """Successive periods hit different servers and racks."""
@@ -106,26 +110,34 @@ class Plan:
             if (scenario := SCENARIOS[period["name"]]).action
         ]
 
-    def create_load(self, index: int) -> dict[str, Any]:
-        generator_count, server_count = len(self.generator_hosts), len(self.chunk_hosts)
-        read_rate = round(self.read_mib_per_server * server_count / generator_count)
-        export_count = len(range(index, server_count // SERVERS_PER_EXPORT, generator_count)) if read_rate else 0
+    def create_feed_load(self, index: int) -> dict[str, Any]:
         roll_over_periods = [period for period in self.list_periods() if SCENARIOS[period["name"]].rolls_over]
-        options = [
-            "--config $LEASEFS_CONFIG --json --start-time {start_time} --wait-log waits.csv --time-series feeds.csv",
-            f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads 2",
-            f"--generators {generator_count} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
-            f"--warm-up {WARM_UP_SECONDS}s --duration {self.get_duration_seconds()}s",
-            f"--readers {read_rate} --read-rate {read_rate} --exports {export_count} --data-size {DATA_SET_MIB}MiB",
+        return self.create_load(
+            self.generator_hosts[index],
+            f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads 2 --time-series feeds.csv",
+            f"--generators {len(self.generator_hosts)} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
             *(f"--roll-over {period['start_seconds']}s" for period in roll_over_periods),
-        ]
+        )
+
+    def create_read_load(self, index: int) -> dict[str, Any]:
+        reader_count, server_count = len(self.reader_hosts), len(self.chunk_hosts)
+        read_rate = round(self.read_mib_per_server * server_count / reader_count)
+        export_count = len(range(index, server_count // SERVERS_PER_EXPORT, reader_count)) if read_rate else 0
+        return self.create_load(
+            self.reader_hosts[index],
+            f"--feeds 0 --threads 1 --data-size {DATA_SET_MIB}MiB",
+            f"--readers {read_rate} --read-rate {read_rate} --exports {export_count}",
+        )
+
+    def create_load(self, host: str, *options: str) -> dict[str, Any]:
         return {
             "name": "feeds",
-            "hosts": [self.generator_hosts[index]],
+            "hosts": [host],
             "launch_seconds": LOAD_LAUNCH_SECONDS,
             "start_seconds": self.prepare_seconds,
             "warm_up_seconds": WARM_UP_SECONDS,
-            "command": f"exec leasefs bench feeds {' '.join(options)}",
+            "command": "exec leasefs bench feeds --config $LEASEFS_CONFIG --json --start-time {start_time} --wait-log waits.csv"
+            f" --warm-up {WARM_UP_SECONDS}s --duration {self.get_duration_seconds()}s {' '.join(options)}",
         }
 
     def create_inventory(self, credentials: Path, disk_model: Path | None, skipped_actions: list[str]) -> dict[str, Any]:
@@ -147,7 +159,10 @@ class Plan:
                 "chunk": {"credentials.directory": f"{credentials}/chunk-server"},
                 "client": {"tls.ca.file": f"{credentials}/ca.crt", "token.file": f"{credentials}/root.token"},
             },
-            "loads": [self.create_load(index) for index in range(len(self.generator_hosts))],
+            "loads": [
+                *map(self.create_feed_load, range(len(self.generator_hosts))),
+                *map(self.create_read_load, range(len(self.reader_hosts))),
+            ],
             "faults": [fault for fault in self.list_faults() if fault["action"] not in skipped_actions],
             "disk_model": disk_model and str(disk_model),
             "evicts_page_cache": disk_model is None,

@@ -60,7 +60,7 @@ def print_summary(plan: Plan, directories: list[Path]) -> bool:
     print(f"read back: {sum(report['verified_bytes'] for report in reports)} bytes")
     errors = [error for report in reports for error in report["errors"]]
     errors += [f"{record['name']} exited" for record in read_records(directories, "exits.jsonl") if record["name"] != "feeds"]
-    if len(reports) != len(plan.generator_hosts):
-        errors.append(f"{len(reports)} of {len(plan.generator_hosts)} generators reported")
+    if len(reports) != len(plan.list_load_hosts()):
+        errors.append(f"{len(reports)} of {len(plan.list_load_hosts())} generators reported")
     print("\n".join(errors[:10]) or "passed")
     return not errors

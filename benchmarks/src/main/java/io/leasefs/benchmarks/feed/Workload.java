@@ -52,13 +52,13 @@ public record Workload(
             new RateTier(100, 1));
 
     public Workload {
-        checkArgument(feedCount > 0, "--feeds must be positive, got %s", feedCount);
+        checkArgument(feedCount >= 0, "--feeds must not be negative, got %s", feedCount);
         checkArgument(clientCount > 0, "--clients must be positive, got %s", clientCount);
         checkArgument(threadCount > 0, "--threads must be positive, got %s", threadCount);
         checkArgument(writesPerFlush > 0, "--writes-per-flush must be positive, got %s", writesPerFlush);
         checkArgument(
-                generatorIndex >= 0 && generatorIndex < Math.min(generatorCount, feedCount),
-                "--generator-index must be at least 0, and below --generators and --feeds, got %s",
+                generatorIndex >= 0 && generatorIndex < generatorCount,
+                "--generator-index must be at least 0, and below --generators, got %s",
                 generatorIndex);
         checkArgument(rateScale > 0, "--rate-scale must be positive, got %s", rateScale);
         checkArgument(flushInterval.isPositive(), "--flush-interval must be positive");
