@@ -40,12 +40,16 @@ final class AgingCommand extends ReportCommand {
     @Option(names = "--compaction", paramLabel = "MODE", description = "lazy or eager. Default: lazy.")
     CompactionMode compactionMode = CompactionMode.LAZY;
 
+    @Option(names = "--scrub", description = "Also scrub, at the default rate limit.")
+    boolean isScrubbing;
+
     @Option(names = "--seed", paramLabel = "NUMBER", description = "The random seed. Default: ${DEFAULT-VALUE}.")
     int seed = 1;
 
     @Override
     Report runBenchmark() throws IOException {
-        return new AgingBenchmark(pattern, liveFraction, capacityBytes, chunkBytes, fillCount, compactionMode, seed)
+        return new AgingBenchmark(
+                        pattern, liveFraction, capacityBytes, chunkBytes, fillCount, compactionMode, isScrubbing, seed)
                 .runBenchmark();
     }
 }

@@ -77,7 +77,12 @@ public final class ChunkServer {
         this.volumes = new VolumeSet(
                 loop,
                 disks,
-                new ReplicaStores(loop, allocator, MAX_OPEN_REPLICA_FILES / disks.size(), settings.maxSegmentBytes()));
+                new ReplicaStores(
+                        loop,
+                        allocator,
+                        MAX_OPEN_REPLICA_FILES / disks.size(),
+                        settings.maxSegmentBytes(),
+                        settings.compactionMode()));
     }
 
     /**
@@ -137,6 +142,7 @@ public final class ChunkServer {
         var readers = new ReaderConnections();
         ServerEndpoint endpoint = grants.signIpAddress(unsignedEndpoint);
         var table = new ReplicaTable();
+        volumes.limitReplicaCount(table::getReplicaCount, settings.computeMaxReplicaCount(volumes.getDiskCount()));
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
 
         var pipelineService = new PipelineService(

@@ -2,17 +2,20 @@ package io.leasefs.chunkserver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.leasefs.chunkserver.store.CompactionMode;
 import java.time.Duration;
 
 /**
  * The rates and bounds of a chunk server.
  *
  * @param scrubPeriod the shortest time in which the scrubber verifies every sealed replica once
- * @param scrubBytesPerSecond the highest rate at which the scrubber reads
+ * @param scrubBytesPerSecond the highest rate at which the scrubber reads from each disk
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
  * @param maxSegmentBytes the greatest size at which a shared log starts its next file
  * @param sliceReplicaCount the most replicas in one slice of a full report
+ * @param compactionMode when a shared log moves a sealed replica to its own file
+ * @param heapBytes the maximum heap size, which bounds the number of replicas
  */
 public record ChunkServerSettings(
         Duration scrubPeriod,
@@ -20,7 +23,16 @@ public record ChunkServerSettings(
         long copyBytesPerSecond,
         long writeBufferBytes,
         long maxSegmentBytes,
-        int sliceReplicaCount) {
+        int sliceReplicaCount,
+        CompactionMode compactionMode,
+        long heapBytes) {
+    /** A sealed replica takes up to 150 bytes. The rest is for start-up and for the garbage collector. */
+    private static final int HEAP_BYTES_PER_REPLICA = 200;
+
+    private static final long BASE_HEAP_BYTES = 256 << 20;
+
+    /** The index cache and the buffers of moves. */
+    private static final long HEAP_BYTES_PER_DISK = 48 << 20;
 
     public static final ChunkServerSettings DEFAULT =
             new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 1 << 30, 16_384);
@@ -33,6 +45,31 @@ public record ChunkServerSettings(
         checkRate("copy rate", copyBytesPerSecond);
     }
 
+    /** Has the default compaction mode and the heap size of this process. */
+    public ChunkServerSettings(
+            Duration scrubPeriod,
+            long scrubBytesPerSecond,
+            long copyBytesPerSecond,
+            long writeBufferBytes,
+            long maxSegmentBytes,
+            int sliceReplicaCount) {
+        this(
+                scrubPeriod,
+                scrubBytesPerSecond,
+                copyBytesPerSecond,
+                writeBufferBytes,
+                maxSegmentBytes,
+                sliceReplicaCount,
+                CompactionMode.LAZY,
+                Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns the number of replicas at which a server with {@code diskCount} disks takes no more. */
+    public long computeMaxReplicaCount(int diskCount) {
+        long replicaBytes = Math.max(heapBytes / 4, heapBytes - BASE_HEAP_BYTES - diskCount * HEAP_BYTES_PER_DISK);
+        return replicaBytes / HEAP_BYTES_PER_REPLICA;
+    }
+
     private static void checkRate(String name, long bytesPerSecond) {
         checkArgument(
                 bytesPerSecond >= 1 << 10 && bytesPerSecond <= 1L << 40,
@@ -43,11 +80,25 @@ public record ChunkServerSettings(
 
     public ChunkServerSettings withScrubPeriod(Duration period) {
         return new ChunkServerSettings(
-                period, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes, sliceReplicaCount);
+                period,
+                scrubBytesPerSecond,
+                copyBytesPerSecond,
+                writeBufferBytes,
+                maxSegmentBytes,
+                sliceReplicaCount,
+                compactionMode,
+                heapBytes);
     }
 
     public ChunkServerSettings withSliceReplicaCount(int count) {
         return new ChunkServerSettings(
-                scrubPeriod, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, maxSegmentBytes, count);
+                scrubPeriod,
+                scrubBytesPerSecond,
+                copyBytesPerSecond,
+                writeBufferBytes,
+                maxSegmentBytes,
+                count,
+                compactionMode,
+                heapBytes);
     }
 }

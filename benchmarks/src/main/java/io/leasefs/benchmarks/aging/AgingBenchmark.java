@@ -22,6 +22,7 @@ public record AgingBenchmark(
         long chunkBytes,
         int fillCount,
         CompactionMode compactionMode,
+        boolean isScrubbing,
         long seed) {
     private static final int READ_BYTES = 1 << 20;
     private static final double READ_BYTES_PER_SECOND = 20e6;
@@ -42,20 +43,30 @@ public record AgingBenchmark(
         var feeds = new ModelledFeeds(server, chunkBytes, retention::addReplica);
         feeds.startFeeds();
         scheduleRead(server);
+        var scrubber = new ModelledScrubber(server, retention);
+        if (isScrubbing) {
+            scrubber.scrubNextReplica();
+        }
         Duration fillTime = Duration.ofMillis(capacityBytes * 1000 / ModelledFeeds.BYTES_PER_SECOND);
         List<Period> periods = new ArrayList<>();
         for (int index = 0; index <= fillCount; index++) {
-            periods.add(measurePeriod(server, feeds, retention, index < 2 ? fillTime.dividedBy(2) : fillTime));
+            periods.add(
+                    measurePeriod(server, feeds, retention, scrubber, index < 2 ? fillTime.dividedBy(2) : fillTime));
         }
         return new AgingReport(pattern, periods, List.of());
     }
 
     private Period measurePeriod(
-            ModelledServer server, ModelledFeeds feeds, ModelledRetention retention, Duration duration) {
+            ModelledServer server,
+            ModelledFeeds feeds,
+            ModelledRetention retention,
+            ModelledScrubber scrubber,
+            Duration duration) {
         long startWrittenBytes = server.disk().getWrittenBytes();
         long startAcceptedBytes = feeds.getAcceptedBytes();
         long startBusyNanos = server.queue().getBusyNanos();
         long startRefusedCount = feeds.getRefusedFlushCount();
+        long startScrubbedBytes = scrubber.getScrubbedBytes();
         server.loop().runFor(duration);
         return new Period(
                 server.loop().getNanoTime() / 1e9 * ModelledFeeds.BYTES_PER_SECOND / capacityBytes,
@@ -65,7 +76,8 @@ public record AgingBenchmark(
                         / Math.max(1, feeds.getAcceptedBytes() - startAcceptedBytes),
                 (double) (server.queue().getBusyNanos() - startBusyNanos) / duration.toNanos(),
                 feeds.takeWaits(),
-                feeds.getRefusedFlushCount() - startRefusedCount);
+                feeds.getRefusedFlushCount() - startRefusedCount,
+                (scrubber.getScrubbedBytes() - startScrubbedBytes) * 1e3 / duration.toNanos());
     }
 
     /** Reads arrive as a Poisson process. Each is one disk request, and does not pass through the store. */

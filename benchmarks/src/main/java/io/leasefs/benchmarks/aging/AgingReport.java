@@ -21,11 +21,12 @@ public record AgingReport(DeletionPattern pattern, List<Period> periods, List<St
             double writeAmplification,
             double busyFraction,
             WaitSummary flushWaits,
-            long refusedFlushCount) {
+            long refusedFlushCount,
+            double scrubMegabytesPerSecond) {
         String formatRow() {
             return String.format(
                     Locale.ROOT,
-                    "%5.1f %5.1f%% %5.1f%% %13.2f %5.1f%% %7.0f %7.0f %7.0f %8d",
+                    "%5.1f %5.1f%% %5.1f%% %13.2f %5.1f%% %7.0f %7.0f %7.0f %8d %11.1f",
                     endFillCount,
                     100 * liveFraction,
                     100 * usedFraction,
@@ -34,13 +35,14 @@ public record AgingReport(DeletionPattern pattern, List<Period> periods, List<St
                     flushWaits.p50Millis(),
                     flushWaits.p99Millis(),
                     flushWaits.maxMillis(),
-                    refusedFlushCount);
+                    refusedFlushCount,
+                    scrubMegabytesPerSecond);
         }
     }
 
     @Override
     public String formatText() {
-        return "fills   live   used amplification   busy  p50 ms  p99 ms  max ms  refused\n"
+        return "fills   live   used amplification   busy  p50 ms  p99 ms  max ms  refused  scrub MB/s\n"
                 + periods.stream().map(Period::formatRow).collect(Collectors.joining("\n"));
     }
 }

@@ -11,8 +11,8 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -31,6 +31,18 @@ final class ModelledFeeds {
     static final long BYTES_PER_SECOND =
             FLUSH_SIZES_BYTES.stream().mapToLong(Integer::longValue).sum();
 
+    /** For a caller that polls the durable length. */
+    static final AppendListener IGNORING_LISTENER = new AppendListener() {
+        @Override
+        public void onDurable(Progress durable) {}
+
+        @Override
+        public void onAppendFailure(IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    };
+
+    private static final byte[] ZEROS = new byte[Packets.MAX_PAYLOAD_BYTES];
     private static final long FLUSH_INTERVAL_NANOS = 1_000_000_000;
 
     private final ModelledServer server;
@@ -49,6 +61,7 @@ final class ModelledFeeds {
         this.loop = server.loop();
         this.chunkBytes = chunkBytes;
         this.sealListener = sealListener;
+        this.lastFileId = loop.getRandom().nextLong(1L << 30);
     }
 
     void startFeeds() {
@@ -79,16 +92,17 @@ final class ModelledFeeds {
         return new ReplicaHeader(new ChunkId(++lastFileId, 0), 1, 1, lastFileId, false);
     }
 
-    /** Returns the packets of one flush. Their payload is arbitrary. */
+    /** Returns the packets of one flush. Their payload is zeros if they have checksums, and otherwise arbitrary. */
     ByteBuf createPackets(long fileId, long startOffset, int flushBytes) {
         int sizeBytes = flushBytes + Math.ceilDiv(flushBytes, Packets.MAX_PAYLOAD_BYTES) * Packets.HEADER_BYTES;
-        ByteBuf packets = PooledByteBufAllocator.DEFAULT.directBuffer(sizeBytes);
+        ByteBuf packets = ModelledServer.ALLOCATOR.directBuffer(sizeBytes);
         for (int offset = 0; offset < flushBytes; offset += Packets.MAX_PAYLOAD_BYTES) {
             int length = Math.min(Packets.MAX_PAYLOAD_BYTES, flushBytes - offset);
             int index = packets.writerIndex();
             packets.writeInt(0).writeInt(length).writeLong(fileId).writeLong(startOffset + offset);
             packets.writerIndex(packets.writerIndex() + length);
             if (computesChecksums) {
+                packets.setBytes(index + Packets.HEADER_BYTES, ZEROS, 0, length);
                 Packets.setHeader(packets, index, fileId, startOffset + offset, length, true);
             }
         }

@@ -1,10 +1,14 @@
 package io.leasefs.benchmarks.aging;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.SealedReplica;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes sealed replicas in a {@link DeletionPattern}, so that about {@code targetBytes} stay live. */
 final class ModelledRetention {
@@ -20,12 +24,13 @@ final class ModelledRetention {
     /** Below 1, so that the live bytes reach their target within 3 fills. */
     private static final double RANDOM_RATE_FACTOR = 0.95;
 
-    private record LiveReplica(SealedReplica replica, long lengthBytes) {}
+    record LiveReplica(SealedReplica replica, long lengthBytes) {}
 
     private final SimulatedLoop loop;
     private final DeletionPattern pattern;
     private final long targetBytes;
     private final List<LiveReplica> randomCandidates = new ArrayList<>();
+    private final Set<LiveReplica> liveReplicas = new LinkedHashSet<>();
     private double dueBytes;
     private long liveBytes;
     private long replicaCount;
@@ -41,9 +46,22 @@ final class ModelledRetention {
         return liveBytes;
     }
 
+    boolean isLive(LiveReplica live) {
+        return liveReplicas.contains(live);
+    }
+
+    /** Returns a random live replica, or null if there is none. */
+    @Nullable
+    LiveReplica drawReplica() {
+        return liveReplicas.isEmpty()
+                ? null
+                : Iterables.get(liveReplicas, loop.getRandom().nextInt(liveReplicas.size()));
+    }
+
     void addReplica(SealedReplica replica, long lengthBytes) {
         liveBytes += lengthBytes;
         var live = new LiveReplica(replica, lengthBytes);
+        liveReplicas.add(live);
         switch (pattern) {
             case UNIFORM -> scheduleDeletion(live, 1);
             case MIXED -> scheduleDeletion(live, drawUnitCount() / MEAN_UNIT_COUNT);
@@ -79,6 +97,7 @@ final class ModelledRetention {
     }
 
     private void deleteReplica(LiveReplica live) {
+        liveReplicas.remove(live);
         liveBytes -= live.lengthBytes();
         DiskTasks.handleCompletion(loop, live.replica().deleteReplica(), () -> {});
     }

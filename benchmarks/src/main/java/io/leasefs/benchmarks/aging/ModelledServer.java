@@ -11,6 +11,9 @@ import java.io.IOException;
 /** One process with a log store on a modelled hard disk, in simulated time. */
 record ModelledServer(
         SimulatedLoop loop, HardDiskQueue queue, SparseDisk disk, AttachedDisk attachedDisk, ReplicaStore store) {
+    /** Has one arena with chunks of 64 MiB. The default pool would allocate and clear a chunk for most large flushes. */
+    static final PooledByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true, 0, 1, 8192, 13, 0, 0, false);
+
     /** Returns a server with an empty store, which is loaded. */
     static ModelledServer formatServer(long capacityBytes, CompactionMode compactionMode, long seed)
             throws IOException {
@@ -29,11 +32,7 @@ record ModelledServer(
         disk.setQueue(queue);
         AttachedDisk attachedDisk = queue.attachDisk(disk);
         var store = new LogReplicaStore(
-                loop,
-                PooledByteBufAllocator.DEFAULT,
-                attachedDisk,
-                ChunkServerSettings.DEFAULT.maxSegmentBytes(),
-                compactionMode);
+                loop, ALLOCATOR, attachedDisk, ChunkServerSettings.DEFAULT.maxSegmentBytes(), compactionMode);
         return new ModelledServer(loop, queue, disk, attachedDisk, store);
     }
 }

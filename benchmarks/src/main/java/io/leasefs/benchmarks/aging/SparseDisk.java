@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.aging;
 
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
@@ -28,10 +29,14 @@ final class SparseDisk implements Disk {
     /** Batch tables and sealed indexes are heap buffers of at most this size. */
     private static final int MAX_METADATA_BYTES = 128 << 10;
 
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(128 << 10);
+
     /** What the disk keeps of the writes to files that hold packets. It keeps all other files whole. */
     enum KeptContent {
         NONE,
         METADATA,
+
+        /** Also the bytes of packets that are not zero. Reads then return exactly what was written. */
         ALL
     }
 
@@ -186,6 +191,9 @@ final class SparseDisk implements Disk {
         @Override
         public void readBytes(ByteBuffer target, long position) {
             int length = Math.clamp(file.sizeBytes - position, 0, target.remaining());
+            for (int index = 0; keptContent == KeptContent.ALL && index < length; index += ZEROS.capacity()) {
+                target.put(target.position() + index, ZEROS, 0, Math.min(ZEROS.capacity(), length - index));
+            }
             Long firstPosition = file.bytesByPosition.floorKey(position);
             file.bytesByPosition
                     .subMap(firstPosition == null ? position : firstPosition, position + length)
@@ -241,10 +249,12 @@ final class SparseDisk implements Disk {
             }
             long nextPosition = position;
             for (ByteBuffer source : sources) {
-                if (source.hasRemaining() && isKept(source)) {
-                    var bytes = new byte[source.remaining()];
-                    source.get(source.position(), bytes);
-                    file.bytesByPosition.put(nextPosition, bytes);
+                // Packets are direct buffers, or large ones when they are moved. Padding is a read-only buffer.
+                boolean isMetadata = source.hasArray() && source.capacity() <= MAX_METADATA_BYTES;
+                if (!holdsPackets || (isMetadata && keptContent != KeptContent.NONE)) {
+                    keepBytes(nextPosition, source.slice());
+                } else if (keptContent == KeptContent.ALL) {
+                    keepNonzeroBytes(nextPosition, source.slice());
                 }
                 nextPosition += source.remaining();
                 source.position(source.limit());
@@ -254,14 +264,25 @@ final class SparseDisk implements Disk {
             writtenBytes += endPosition - position;
         }
 
-        /** Packets are direct buffers, or large ones when they are moved. Padding is a read-only buffer. */
-        private boolean isKept(ByteBuffer source) {
-            return !holdsPackets
-                    || switch (keptContent) {
-                        case NONE -> false;
-                        case METADATA -> source.hasArray() && source.capacity() <= MAX_METADATA_BYTES;
-                        case ALL -> true;
-                    };
+        private void keepBytes(long position, ByteBuffer source) {
+            if (source.hasRemaining()) {
+                var bytes = new byte[source.remaining()];
+                source.get(bytes);
+                file.bytesByPosition.put(position, bytes);
+            }
+        }
+
+        private void keepNonzeroBytes(long position, ByteBuffer source) {
+            for (int index = 0; index < source.limit(); ) {
+                int length = Math.min(ZEROS.capacity(), source.limit() - index);
+                int zeroCount = source.slice(index, length).mismatch(ZEROS.slice(0, length));
+                if (zeroCount >= 0) {
+                    index += zeroCount;
+                    length = Math.min(Packets.HEADER_BYTES, source.limit() - index);
+                    keepBytes(position + index, source.slice(index, length));
+                }
+                index += length;
+            }
         }
 
         private void resizeFile(long sizeBytes) {

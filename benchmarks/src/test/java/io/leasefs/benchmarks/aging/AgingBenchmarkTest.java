@@ -17,7 +17,7 @@ final class AgingBenchmarkTest {
     void refusesNoFlushAndMovesEachByteOnceAtMostOnFullDisk(
             DeletionPattern pattern, int fillCount, double maxAmplification) throws IOException {
         List<Period> periods = new AgingBenchmark(
-                        pattern, 0.88, 10_000_000_000L, 8 << 20, fillCount, CompactionMode.LAZY, 1)
+                        pattern, 0.88, 10_000_000_000L, 8 << 20, fillCount, CompactionMode.LAZY, false, 1)
                 .runBenchmark()
                 .periods();
 

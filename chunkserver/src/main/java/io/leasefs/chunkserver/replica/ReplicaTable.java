@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.replica;
 
+import io.leasefs.chunkserver.store.CompactSortedMap;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.ChunkId;
@@ -8,7 +9,6 @@ import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * reads bypass that loop.
  */
 public final class ReplicaTable {
+    /** Bounds how long a listing keeps readers from the sealed replicas. */
+    private static final int MAX_LOCKED_COUNT = 4096;
+
     private final ConcurrentNavigableMap<ChunkId, OpenReplica> openReplicas = new ConcurrentSkipListMap<>();
-    private final ConcurrentNavigableMap<ChunkId, SealedReplica> sealedReplicas = new ConcurrentSkipListMap<>();
+    private final CompactSortedMap<ChunkId, SealedReplica> sealedReplicas =
+            new CompactSortedMap<>(SealedReplica::getChunkId);
     private final Set<ChunkId> corruptChunkIds = new TreeSet<>();
     private final List<Consumer<ChunkId>> changeListeners = new ArrayList<>();
     private long sealedDigest;
@@ -35,11 +39,11 @@ public final class ReplicaTable {
     /** Any thread may call it. A seal adds the sealed replica before it removes the open one, so one is found. */
     public @Nullable StoredReplica findReplica(ChunkId chunkId) {
         OpenReplica open = openReplicas.get(chunkId);
-        return open != null ? open.getStored() : sealedReplicas.get(chunkId);
+        return open != null ? open.getStored() : sealedReplicas.findValue(chunkId);
     }
 
     public int getReplicaCount() {
-        return openReplicas.size() + sealedReplicas.size();
+        return openReplicas.size() + sealedReplicas.getSize();
     }
 
     /** Returns the XOR digest of the current sealed replicas. */
@@ -56,16 +60,16 @@ public final class ReplicaTable {
 
     /** Returns up to {@code limit} current sealed replicas in order, after {@code previousChunkId} unless it is null. */
     public List<SealedReplica> listCurrentReplicas(@Nullable ChunkId previousChunkId, int limit) {
-        Map<ChunkId, SealedReplica> remaining =
-                previousChunkId == null ? sealedReplicas : sealedReplicas.tailMap(previousChunkId, false);
         List<SealedReplica> replicas = new ArrayList<>();
-        for (SealedReplica replica : remaining.values()) {
-            if (replicas.size() == limit) {
+        ChunkId lastChunkId = previousChunkId;
+        while (replicas.size() < limit) {
+            List<SealedReplica> page =
+                    sealedReplicas.listValues(lastChunkId, Math.min(limit - replicas.size(), MAX_LOCKED_COUNT));
+            if (page.isEmpty()) {
                 break;
             }
-            if (!replica.isCorrupt()) {
-                replicas.add(replica);
-            }
+            page.stream().filter(replica -> !replica.isCorrupt()).forEach(replicas::add);
+            lastChunkId = page.getLast().getChunkId();
         }
         return replicas;
     }
@@ -76,7 +80,7 @@ public final class ReplicaTable {
                 .setChunkIndex(chunkId.chunkIndex())
                 .setState(ReplicaState.REMOVED);
         OpenReplica open = openReplicas.get(chunkId);
-        SealedReplica sealed = open == null ? sealedReplicas.get(chunkId) : null;
+        SealedReplica sealed = open == null ? sealedReplicas.findValue(chunkId) : null;
         if (open != null) {
             report.setState(open.isStale ? ReplicaState.STALE : ReplicaState.UNSEALED)
                     .setVersion(open.getStored().getVersion())
@@ -97,7 +101,7 @@ public final class ReplicaTable {
         if (open != null && !open.isStale && open.hasPipelineId(pipelineId)) {
             return open.describeView();
         }
-        boolean isSealed = open != null ? open.isStale : sealedReplicas.containsKey(chunkId);
+        boolean isSealed = open != null ? open.isStale : sealedReplicas.findValue(chunkId) != null;
         return ReplicaView.newBuilder()
                 .setState(isSealed ? ReplicaView.State.SEALED : ReplicaView.State.ABSENT)
                 .build();
@@ -109,7 +113,7 @@ public final class ReplicaTable {
     }
 
     List<StoredReplica> listReplicas() {
-        List<StoredReplica> replicas = new ArrayList<>(sealedReplicas.values());
+        List<StoredReplica> replicas = new ArrayList<>(sealedReplicas.listValues(null, Integer.MAX_VALUE));
         openReplicas.values().forEach(open -> replicas.add(open.getStored()));
         return replicas;
     }
@@ -117,14 +121,14 @@ public final class ReplicaTable {
     void putOpenReplica(OpenReplica replica) {
         ChunkId chunkId = replica.getStored().getChunkId();
         openReplicas.put(chunkId, replica);
-        forgetSealedReplica(chunkId, sealedReplicas.remove(chunkId));
+        forgetSealedReplica(chunkId, sealedReplicas.removeValue(chunkId));
         publishChange(chunkId);
     }
 
     /** Also records that a replica in the table has become corrupt. */
     void putSealedReplica(SealedReplica replica) {
         ChunkId chunkId = replica.getChunkId();
-        forgetSealedReplica(chunkId, sealedReplicas.put(chunkId, replica));
+        forgetSealedReplica(chunkId, sealedReplicas.putValue(replica));
         if (replica.isCorrupt()) {
             corruptChunkIds.add(chunkId);
         } else {
@@ -136,7 +140,7 @@ public final class ReplicaTable {
 
     void removeReplica(ChunkId chunkId) {
         openReplicas.remove(chunkId);
-        forgetSealedReplica(chunkId, sealedReplicas.remove(chunkId));
+        forgetSealedReplica(chunkId, sealedReplicas.removeValue(chunkId));
         publishChange(chunkId);
     }
 

@@ -8,21 +8,24 @@ import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.read.VerifiedPackets;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads replicas back to find damage: every sealed replica once per period, and any replica on request. It reads as a
- * client would, so it never sees a packet that is still being written. Confined to the server's loop.
+ * client would, so it never sees a packet that is still being written. Each disk has its own queue and rate limit, so that the disks work in parallel. Confined to the server's loop.
  */
 public final class Scrubber {
     private static final Duration MAX_TICK = Duration.ofSeconds(1);
@@ -32,18 +35,28 @@ public final class Scrubber {
     /** Requested verifications are few, and someone is waiting for the result. */
     private static final int REQUEST_RATE_FACTOR = 8;
 
+    /** The replicas of a disk are scattered in chunk order. This many that are due keep nearly every disk busy. */
+    private static final int QUEUED_REPLICAS_PER_DISK = 16;
+
+    /** A larger read saves seeks, but delays flushes more. */
+    public static final int READ_BYTES = 2 << 20;
+
+    /** The replicas that are due on one disk. The first one is being verified. */
+    private record DiskQueue(Queue<SealedReplica> replicas, RateLimiter limiter) {}
+
     private final EventLoop loop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
     private final ReplicaManager replicaManager;
     private final long periodNanos;
     private final long tickNanos;
-    private final RateLimiter scrubLimiter;
+    private final long bytesPerSecond;
+    private final Map<String, DiskQueue> queuesByDiskName = new HashMap<>();
     private final RateLimiter requestLimiter;
     private final SequencedSet<ChunkId> requestedChunkIds = new LinkedHashSet<>();
     private @Nullable ChunkId previousChunkId;
     private double dueReplicaCount;
-    private boolean isScrubbing;
+    private int queuedReplicaCount;
 
     public Scrubber(
             EventLoop loop,
@@ -58,7 +71,7 @@ public final class Scrubber {
         this.replicaManager = replicaManager;
         this.periodNanos = period.toNanos();
         this.tickNanos = Math.min(MAX_TICK.toNanos(), periodNanos / MIN_TICKS_PER_PERIOD);
-        this.scrubLimiter = new RateLimiter(loop, bytesPerSecond);
+        this.bytesPerSecond = bytesPerSecond;
         this.requestLimiter = new RateLimiter(loop, bytesPerSecond * REQUEST_RATE_FACTOR);
     }
 
@@ -99,24 +112,40 @@ public final class Scrubber {
         loop.schedule(tickNanos, this::handleTick);
         int replicaCount = table.getReplicaCount();
         dueReplicaCount = Math.min(dueReplicaCount + (double) replicaCount * tickNanos / periodNanos, replicaCount);
-        scrubNextReplica();
+        queueDueReplicas();
     }
 
-    private void scrubNextReplica() {
-        if (isScrubbing || dueReplicaCount < 1) {
-            return;
+    private void queueDueReplicas() {
+        while (dueReplicaCount >= 1 && queuedReplicaCount < QUEUED_REPLICAS_PER_DISK * volumes.getDiskCount()) {
+            List<SealedReplica> replicas = table.listCurrentReplicas(previousChunkId, 1);
+            if (replicas.isEmpty()) {
+                previousChunkId = null;
+                return;
+            }
+            SealedReplica replica = replicas.getFirst();
+            previousChunkId = replica.getChunkId();
+            dueReplicaCount--;
+            DiskQueue queue = queuesByDiskName.computeIfAbsent(
+                    volumes.getVolume(replica).getName(),
+                    _ -> new DiskQueue(new ArrayDeque<>(), new RateLimiter(loop, bytesPerSecond)));
+            if (!queue.replicas().contains(replica)) {
+                queuedReplicaCount++;
+                queue.replicas().add(replica);
+                if (queue.replicas().size() == 1) {
+                    verifyFirstReplica(queue);
+                }
+            }
         }
-        List<SealedReplica> replicas = table.listCurrentReplicas(previousChunkId, 1);
-        if (replicas.isEmpty()) {
-            previousChunkId = null;
-            return;
-        }
-        dueReplicaCount--;
-        isScrubbing = true;
-        previousChunkId = replicas.getFirst().getChunkId();
-        new Verification(replicas.getFirst(), scrubLimiter, () -> {
-                    isScrubbing = false;
-                    scrubNextReplica();
+    }
+
+    private void verifyFirstReplica(DiskQueue queue) {
+        new Verification(queue.replicas().element(), queue.limiter(), () -> {
+                    queue.replicas().remove();
+                    queuedReplicaCount--;
+                    if (!queue.replicas().isEmpty()) {
+                        verifyFirstReplica(queue);
+                    }
+                    queueDueReplicas();
                 })
                 .readExtent();
     }
@@ -142,7 +171,7 @@ public final class Scrubber {
                 completionHandler.run();
                 return;
             }
-            int length = (int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES);
+            int length = (int) Math.min(endOffset - offset, READ_BYTES);
             limiter.scheduleTransfer(
                     length,
                     () -> runTask(() -> readPackets(offset, length), nextOffset -> verifyRange(nextOffset, endOffset)));

@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param maxOpenFiles the descriptors that a file-per-replica store may hold between appends
  * @param maxSegmentBytes the segment size of a shared-log store
  */
-public record ReplicaStores(EventLoop loop, ByteBufAllocator allocator, int maxOpenFiles, long maxSegmentBytes) {
+public record ReplicaStores(
+        EventLoop loop,
+        ByteBufAllocator allocator,
+        int maxOpenFiles,
+        long maxSegmentBytes,
+        CompactionMode compactionMode) {
 
     /** Creates an empty store, and refuses a disk that holds replicas. An interrupted format keeps its type. Blocks. */
     public static void formatStore(Disk disk, StoreType type, RandomGenerator random) throws IOException {
@@ -35,7 +40,7 @@ public record ReplicaStores(EventLoop loop, ByteBufAllocator allocator, int maxO
     /** Returns the store that the disk was formatted with, not yet loaded. */
     public CompletableFuture<ReplicaStore> openStore(AttachedDisk disk) {
         return DiskTasks.submitTask(disk.writeExecutor(), loop, () -> switch (findStoreType(disk.disk())) {
-            case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes, CompactionMode.LAZY);
+            case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes, compactionMode);
             case FILE -> new FileReplicaStore(loop, allocator, disk, maxOpenFiles);
             case null -> throw new IOException("disk " + disk.disk().getName() + " has no replica store");
         });

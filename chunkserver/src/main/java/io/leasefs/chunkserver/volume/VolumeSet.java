@@ -19,10 +19,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A server's disks, and the state that each of them stores. Confined to the server's loop. */
 public final class VolumeSet {
+    private static final Logger LOG = LoggerFactory.getLogger(VolumeSet.class);
+
     /** A term on this many disks survives the loss of one. */
     private static final int TERM_COPY_COUNT = 2;
 
@@ -52,6 +57,9 @@ public final class VolumeSet {
     /** Stands in for every volume that was replaced, whose replicas a late callback may still name. */
     private volatile @Nullable Volume replacedVolume;
 
+    private LongSupplier replicaCounter = () -> 0;
+    private long maxReplicaCount = Long.MAX_VALUE;
+    private boolean wasAtReplicaLimit;
     private @Nullable ServerState state;
     private boolean isStarted;
     private long startNanos;
@@ -80,6 +88,12 @@ public final class VolumeSet {
         healthListeners.add(listener);
     }
 
+    /** While {@code counter} returns {@code maxCount} or more, the server reports no available space and takes no new replica. */
+    public void limitReplicaCount(LongSupplier counter, long maxCount) {
+        replicaCounter = counter;
+        maxReplicaCount = maxCount;
+    }
+
     public void setReturnListener(ReturnListener listener) {
         returnListener = listener;
     }
@@ -101,6 +115,10 @@ public final class VolumeSet {
                             .toList())
                     .thenCompose(_ -> loadInventories());
         });
+    }
+
+    public int getDiskCount() {
+        return volumes.size();
     }
 
     public ServerState getState() {
@@ -157,6 +175,12 @@ public final class VolumeSet {
      * no other, and never a hung one. It charges nothing.
      */
     public Volume selectVolume(long requiredBytes) throws LeaseFsException {
+        if (checkReplicaLimit()) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE,
+                    "the server has reached the %d replicas that its heap size allows",
+                    maxReplicaCount);
+        }
         Volume slowVolume = null;
         for (int attempt = 0; attempt < volumes.size(); attempt++) {
             lastVolumeIndex = (lastVolumeIndex + 1) % volumes.size();
@@ -207,6 +231,9 @@ public final class VolumeSet {
                         .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes());
             }
         }
+        if (checkReplicaLimit()) {
+            usage.clearAvailableBytes();
+        }
         List<WriteMonitor> monitors =
                 listWritableVolumes().stream().map(Volume::getMonitor).toList();
         if (!monitors.isEmpty()) {
@@ -232,6 +259,18 @@ public final class VolumeSet {
         volume.storeState(getState());
         returningCount++;
         DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningCount--);
+    }
+
+    /** Returns whether the limit is reached, and logs the first time. */
+    private boolean checkReplicaLimit() {
+        boolean isAtLimit = replicaCounter.getAsLong() >= maxReplicaCount;
+        if (isAtLimit && !wasAtReplicaLimit) {
+            wasAtReplicaLimit = true;
+            LOG.warn(
+                    "The server takes no new replica while it has the {} that its heap size allows; raise -Xmx",
+                    maxReplicaCount);
+        }
+        return isAtLimit;
     }
 
     private static boolean acceptsReplicas(Volume volume) {

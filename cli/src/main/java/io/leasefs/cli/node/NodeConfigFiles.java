@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -35,6 +36,7 @@ public final class NodeConfigFiles {
     public static final String TRASH_PERIOD = "trash.period";
     private static final String TRASH_MAX_FILES = "trash.max.files";
     private static final String IMAGE_THRESHOLD = "image.threshold";
+    private static final String COMPACTION = "compaction";
     private static final String SCRUB_PERIOD = "scrub.period";
     private static final String SCRUB_RATE = "scrub.rate";
     private static final String COPY_RATE = "copy.rate";
@@ -65,6 +67,7 @@ public final class NodeConfigFiles {
             FAILURE_DOMAIN,
             DATA_DIRECTORIES,
             STORE,
+            COMPACTION,
             SCRUB_PERIOD,
             SCRUB_RATE,
             COPY_RATE);
@@ -119,7 +122,9 @@ public final class NodeConfigFiles {
                     file.getSize(COPY_RATE, defaults.copyBytesPerSecond()),
                     defaults.writeBufferBytes(),
                     defaults.maxSegmentBytes(),
-                    defaults.sliceReplicaCount());
+                    defaults.sliceReplicaCount(),
+                    file.getValue(COMPACTION, CompactionMode::parseName, defaults.compactionMode()),
+                    defaults.heapBytes());
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }

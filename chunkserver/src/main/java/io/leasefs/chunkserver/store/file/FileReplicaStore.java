@@ -74,19 +74,13 @@ public final class FileReplicaStore implements ReplicaStore {
 
     @Override
     public CompletableFuture<List<StoredReplica>> loadReplicas() {
-        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, this::listReplicaFiles)
+        List<StoredReplica> replicas = new ArrayList<>();
+        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> listReplicaFiles(replicas))
                 .thenCompose(fileNames -> {
-                    List<StoredReplica> replicas = new ArrayList<>(fileNames.size());
-                    List<CompletableFuture<Void>> scans = new ArrayList<>();
-                    for (ReplicaFileName fileName : fileNames) {
-                        lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
-                        if (fileName.kind().hasPipeline()) {
-                            scans.add(new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor())
-                                    .loadInto(replicas));
-                        } else {
-                            replicas.add(new SealedReplicaFile(this, fileName));
-                        }
-                    }
+                    List<CompletableFuture<Void>> scans = fileNames.stream()
+                            .map(fileName -> new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor())
+                                    .loadInto(replicas))
+                            .toList();
                     return CompletableFuture.allOf(scans.toArray(CompletableFuture[]::new))
                             .thenApply(_ -> replicas);
                 });
@@ -125,7 +119,8 @@ public final class FileReplicaStore implements ReplicaStore {
         });
     }
 
-    private List<ReplicaFileName> listReplicaFiles() throws IOException {
+    /** Adds the sealed replicas to {@code inventory}, and returns the names of the unsealed ones. */
+    private List<ReplicaFileName> listReplicaFiles(List<StoredReplica> inventory) throws IOException {
         List<ReplicaFileName> fileNames = new ArrayList<>();
         for (String name : disk.listDirectory(ReplicaFileName.DIRECTORY)) {
             ReplicaFileName fileName = ReplicaFileName.parseName(name);
@@ -134,7 +129,12 @@ public final class FileReplicaStore implements ReplicaStore {
             } else if (fileName.kind() == Kind.TEMPORARY) {
                 deleteTemporaryFile(fileName);
             } else {
-                fileNames.add(fileName);
+                lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
+                if (fileName.kind().hasPipeline()) {
+                    fileNames.add(fileName);
+                } else {
+                    inventory.add(new SealedReplicaFile(this, fileName));
+                }
             }
         }
         // The previous process may have ended between a rename and its sync.

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** A file of packets and their index. A server holds one of these per sealed replica, so it has few fields. */
 final class SealedReplicaFile implements SealedReplica {
     private final FileReplicaStore store;
-    private final ChunkId chunkId;
+    private final long fileId;
+    private final int chunkIndex;
     private final long version;
     private final long serialNumber;
     private volatile boolean isCorrupt;
@@ -28,7 +29,8 @@ final class SealedReplicaFile implements SealedReplica {
 
     SealedReplicaFile(FileReplicaStore store, ReplicaFileName fileName) {
         this.store = store;
-        this.chunkId = fileName.header().chunkId();
+        this.fileId = fileName.header().chunkId().fileId();
+        this.chunkIndex = fileName.header().chunkId().chunkIndex();
         this.version = fileName.header().version();
         this.serialNumber = fileName.serialNumber();
         this.hasCorruptName = fileName.kind() == Kind.CORRUPT;
@@ -42,7 +44,7 @@ final class SealedReplicaFile implements SealedReplica {
 
     @Override
     public ChunkId getChunkId() {
-        return chunkId;
+        return new ChunkId(fileId, chunkIndex);
     }
 
     @Override
@@ -94,7 +96,7 @@ final class SealedReplicaFile implements SealedReplica {
     private PacketIndex loadIndex(PacketReader reader) throws IOException {
         PacketIndex index;
         try {
-            index = IndexFooter.readFooter(reader.file(), chunkId, version);
+            index = IndexFooter.readFooter(reader.file(), getChunkId(), version);
         } catch (DamagedReplicaException e) {
             if (!isCorrupt) {
                 throw e;
@@ -107,7 +109,7 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(getPath(), chunkId);
+        return store.openReader(getPath(), getChunkId());
     }
 
     private synchronized void renameToCorrupt() throws IOException {
@@ -122,6 +124,6 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private String formatPath(Kind kind) {
-        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(chunkId, version, 0, 0, false)).getPath();
+        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(getChunkId(), version, 0, 0, false)).getPath();
     }
 }
