@@ -1,29 +1,69 @@
 package io.leasefs.metadata.raft.consensus;
 
 import io.leasefs.metadata.raft.RaftSettings;
+import java.util.function.LongConsumer;
 
 /**
- * Bounds the time until a follower acts on its leader's silence. JRaft's election timer is periodic and is not reset by
- * a heartbeat, so by itself it fires up to a whole period after the election timeout. Confined to one thread.
+ * Decides when a follower acts on its leader's silence. JRaft's election timer is periodic and is not reset by a
+ * heartbeat, so by itself it fires up to a whole period after its timeout.
+ *
+ * <p>The timeout is twice the longest recent gap between contacts or between checks. A group with punctual heartbeats
+ * therefore fails over quickly, and a starved one tolerates longer pauses. Confined to one thread.
  */
 final class ElectionWatchdog {
-    static final long POLL_INTERVAL_MILLIS = 20;
+    static final long MIN_TIMEOUT_MILLIS = 200;
 
-    /** The margin lets the timeouts of the other followers pass too. Until then they refuse a pre-vote. */
-    static final long SILENCE_TIMEOUT_MILLIS = RaftSettings.ELECTION_TIMEOUT_MILLIS + 50;
+    /** Above JRaft's own timeout, until which another follower refuses a pre-vote unless its watchdog has fired. */
+    static final long MAX_TIMEOUT_MILLIS = RaftSettings.ELECTION_TIMEOUT_MILLIS + 50;
 
-    private final Runnable timeoutHandler;
-    private long handledContactMillis = Long.MIN_VALUE;
+    static final long RETRY_INTERVAL_MILLIS = 40;
 
-    ElectionWatchdog(Runnable timeoutHandler) {
+    /**
+     * Covers the difference between the timeouts of two followers. Later attempts are left to JRaft's timer, because a
+     * candidate that cannot win would otherwise hold the {@link PreVoteArbiter} forever.
+     */
+    static final int MAX_ATTEMPT_COUNT = 5;
+
+    private static final double GAP_HALF_LIFE_MILLIS = 5000;
+
+    private final LongConsumer timeoutHandler;
+    private double longestGapMillis;
+    private long term = -1;
+    private long contactMillis;
+    private long checkMillis;
+    private long attemptMillis;
+    private int attemptCount;
+
+    /** @param timeoutHandler receives the time of the last contact */
+    ElectionWatchdog(LongConsumer timeoutHandler) {
         this.timeoutHandler = timeoutHandler;
     }
 
-    /** Runs the handler once per silence. Retries are left to JRaft's timer, whose periods are random. */
-    void checkSilence(long lastContactMillis, long nowMillis) {
-        if (nowMillis - lastContactMillis >= SILENCE_TIMEOUT_MILLIS && lastContactMillis != handledContactMillis) {
-            handledContactMillis = lastContactMillis;
-            timeoutHandler.run();
+    void checkSilence(long currentTerm, long lastContactMillis, long nowMillis) {
+        if (currentTerm != term) {
+            // A new leader is busy with its clients' connections.
+            term = currentTerm;
+            recordGap(MAX_TIMEOUT_MILLIS);
+        } else {
+            longestGapMillis *= Math.pow(0.5, (double) (nowMillis - checkMillis) / GAP_HALF_LIFE_MILLIS);
+            recordGap(Math.max(nowMillis - checkMillis, lastContactMillis - contactMillis));
         }
+        checkMillis = nowMillis;
+        if (lastContactMillis != contactMillis) {
+            contactMillis = lastContactMillis;
+            attemptCount = 0;
+        }
+        boolean isDue = attemptCount == 0
+                ? nowMillis - contactMillis >= Math.clamp((long) (2 * longestGapMillis), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
+                : nowMillis - attemptMillis >= RETRY_INTERVAL_MILLIS;
+        if (isDue && attemptCount < MAX_ATTEMPT_COUNT) {
+            attemptCount++;
+            attemptMillis = nowMillis;
+            timeoutHandler.accept(contactMillis);
+        }
+    }
+
+    private void recordGap(long gapMillis) {
+        longestGapMillis = Math.max(longestGapMillis, (double) Math.min(gapMillis, MAX_TIMEOUT_MILLIS));
     }
 }

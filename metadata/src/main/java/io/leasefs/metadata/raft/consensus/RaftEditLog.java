@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
+import com.google.common.annotations.VisibleForTesting;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
@@ -142,7 +144,9 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
         }
     }
 
-    private static Status createStoppedStatus() {
+    @VisibleForTesting @Nullable RaftMember getMember() { return member; }
+
+private static Status createStoppedStatus() {
         return new Status(RaftError.EHOSTDOWN, "the member is not running");
     }
 

@@ -1,5 +1,8 @@
 package io.leasefs.metadata.raft.consensus;
 
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.annotations.VisibleForTesting;
+
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
@@ -14,7 +17,6 @@ import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
-import io.leasefs.metadata.raft.jraft.RaftInternals;
 import io.leasefs.metadata.raft.storage.DiskReserve;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.RestartTracker;
@@ -41,7 +43,7 @@ final class RaftMember implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(RaftMember.class);
     private static final String GROUP_ID = "metadata";
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
-    private static final int HANDOVER_INTERVAL_ROUND_COUNT = 20;
+    
 
     private final MemberContext context;
     private final StoredState state;
@@ -52,14 +54,15 @@ final class RaftMember implements AutoCloseable {
     private final ImageScheduler imageScheduler;
     private final AdmissionControl admissionControl;
     private final StateMachineBridge bridge;
-    private final NodeImpl node;
+    private final MemberNode node;
+private final LeadershipMonitor leadershipMonitor;
     private final LogManager logManager;
     private final GroupAdministrator administrator;
     private final ScheduledExecutorService maintenanceThread;
     private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
     private volatile Membership membership;
     private volatile LongSupplier commitIndex = () -> 0;
-    private long roundCount;
+    private final AtomicLong roundCount = new AtomicLong();
 
     /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
     RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
@@ -80,7 +83,7 @@ final class RaftMember implements AutoCloseable {
         maintenanceThread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-maintenance"));
         PeerId peerId = PeerId.parsePeer(context.address());
         NodeManager.getInstance().addAddress(peerId.getEndpoint());
-        node = new MemberNode(GROUP_ID, peerId);
+        node = new MemberNode(GROUP_ID, peerId, state.getTermFile());
         // A member whose log names only itself is elected without a request, first within init. A refill can end at
         // such a membership of the past, so the member's own vote must pass the gate too.
         state.getTermFile()
@@ -90,12 +93,11 @@ final class RaftMember implements AutoCloseable {
         if (!node.init(options)) {
             throw new IOException("cannot start Raft in data directory " + context.dataDirectory());
         }
-        // JRaft exposes no term for the last entry in memory. A probe must cover it, because it may still commit.
-        logManager = (LogManager) RaftInternals.readField(node, "logManager");
-        // The node's own accessor takes a lock that is held across syncs, and network threads call this one.
-        commitIndex = ((BallotBox) RaftInternals.readField(node, "ballotBox"))::getLastCommittedIndex;
+        logManager = node.getLogManager();
+        commitIndex = node::getCommitIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
-        membership = readLoggedMembership();
+        leadershipMonitor = new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator);
+membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
         gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
         state.getTermFile()
@@ -126,24 +128,16 @@ final class RaftMember implements AutoCloseable {
         bridge.allowLeadership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        var watchdog = new ElectionWatchdog(() -> RaftInternals.handleElectionTimeout(node));
-        maintenanceThread.scheduleWithFixedDelay(
-                () -> checkLeaderSilence(watchdog), 0, ElectionWatchdog.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    }
+        leadershipMonitor.start(() -> membership.getAddressesList());
+}
 
-    private void checkLeaderSilence(ElectionWatchdog watchdog) {
-        try {
-            watchdog.checkSilence(RaftInternals.getLastLeaderContactMillis(node), Utils.monotonicMs());
-        } catch (RuntimeException | Error e) {
-            context.onFatalError().accept(e);
-        }
-    }
-
-    NodeImpl getNode() {
+    MemberNode getNode() {
         return node;
     }
 
-    VoteGate getGate() {
+    @VisibleForTesting long getMaintenanceRoundCount() { return roundCount.get(); }
+
+VoteGate getGate() {
         return gate;
     }
 
@@ -163,7 +157,8 @@ final class RaftMember implements AutoCloseable {
         return bridge.getLeaderAddress();
     }
 
-    ProbeResponse answerProbe() {
+    /** Reports the last entry in memory, because it may still commit. */
+ProbeResponse answerProbe() {
         return gate.createResponse(state.getTerm(), getLastPosition(false))
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
@@ -271,11 +266,7 @@ final class RaftMember implements AutoCloseable {
             }
             state.getLog().purgeSegments();
             admissionControl.measureDiskSpace();
-            if (++roundCount % HANDOVER_INTERVAL_ROUND_COUNT == 0
-                    && bridge.isLeader()
-                    && !admissionControl.hasDiskSpace()) {
-                handOverLeadership();
-            }
+            roundCount.incrementAndGet();
         } catch (IOException | RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }
@@ -290,28 +281,11 @@ final class RaftMember implements AutoCloseable {
                 .forEach(peer -> transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response)));
     }
 
-    /** Transfers the leadership to the first peer that reports free space. */
-    private void handOverLeadership() {
-        for (String peer : membership.getAddressesList()) {
-            if (!peer.equals(context.address())) {
-                Thread.startVirtualThread(() -> tryHandOverTo(peer));
-            }
-        }
-    }
-
-    private void tryHandOverTo(String peer) {
-        try {
-            administrator.transferLeadership(peer);
-            logger.warn("The disk is nearly full; handing leadership to {}", peer);
-        } catch (LeaseFsException error) {
-            logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());
-        }
-    }
-
     /** Stops the node. The event loop must still run. */
     @Override
     public void close() {
-        maintenanceThread.close();
+        leadershipMonitor.close();
+maintenanceThread.close();
         bridge.forbidLeadership();
         var shutdown = new CompletableFuture<Status>();
         node.shutdown(shutdown::complete);

@@ -18,8 +18,7 @@ public class JoinableCopier extends LocalSnapshotCopier {
 
     @Override
     public void start() {
-        RaftInternals.writeField(
-                LocalSnapshotCopier.class, this, "future", ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
+        RaftInternals.COPIER_FUTURE.setVolatile(this, ThreadPoolsFactory.runInThread(groupId, this::copySnapshot));
     }
 
     @Override
@@ -34,7 +33,7 @@ public class JoinableCopier extends LocalSnapshotCopier {
         try {
             // A cancellation sets the error first, so a task that gets the permit after join does nothing.
             if (isOk()) {
-                RaftInternals.invokeMethod(LocalSnapshotCopier.class, this, "startCopy");
+                RaftInternals.copySnapshot(this);
             }
         } finally {
             copyPermit.release();

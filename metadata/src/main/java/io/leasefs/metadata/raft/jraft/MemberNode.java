@@ -1,5 +1,10 @@
 package io.leasefs.metadata.raft.jraft;
 
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.util.Utils;
+
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.Status;
@@ -21,25 +26,45 @@ import org.jspecify.annotations.Nullable;
 
 /** JRaft's node, with corrections to its behavior during a membership change and an image download. */
 public final class MemberNode extends NodeImpl {
-    private @Nullable SnapshotExecutor snapshotExecutor;
+private final RaftMetaStorage termStorage;
 
-    public MemberNode(String groupId, PeerId peerId) {
-        super(groupId, peerId);
-    }
+public MemberNode(String groupId, PeerId peerId, RaftMetaStorage termStorage) { super(groupId, peerId); this.termStorage = termStorage; }
+
+/** JRaft exposes neither the term of the last entry in memory nor a follower's membership. */
+public LogManager getLogManager() { return (LogManager) RaftInternals.LOG_MANAGER.get(this); }
+
+/** Unlike {@link #getLastCommittedIndex} it avoids the node's lock, which is held across syncs. */
+public long getCommitIndex() { return getBallotBox().getLastCommittedIndex(); }
+
+/** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
+public long getLastContactMillis() { return (long) RaftInternals.LAST_LEADER_TIMESTAMP.getVolatile(this); }
+
+/** Makes a follower forget its leader and start a pre-vote, unless it has had a contact since {@code contactMillis}. */
+public void startPreVote(long contactMillis) {
+writeLock.lock();
+if (getNodeState() != State.STATE_FOLLOWER || getLastContactMillis() != contactMillis) {
+writeLock.unlock();
+return;
+}
+RaftInternals.setLeader(this, PeerId.emptyPeer());
+RaftInternals.startPreVoteAndUnlock(this);
+}
+
+private BallotBox getBallotBox() { return (BallotBox) RaftInternals.BALLOT_BOX.get(this); }
 
     @Override
     public boolean init(NodeOptions options) {
         if (!super.init(options)) {
             return false;
         }
-        snapshotExecutor = (SnapshotExecutor) RaftInternals.readField(this, "snapshotExecutor");
+        
         writeLock.lock();
         try {
             if (!isLeader(false)) {
                 // If the last member list in the log has one address, JRaft takes the whole log as committed.
-                RaftInternals.setCommitIndex(this, getLastAppliedLogIndex());
+                RaftInternals.COMMIT_INDEX.set(getBallotBox(), getLastAppliedLogIndex());
                 // JRaft does not start a learner's timer, not even when the learner becomes a member.
-                ((RepeatedTimer) RaftInternals.readField(this, "electionTimer")).start();
+                ((RepeatedTimer) RaftInternals.ELECTION_TIMER.get(this)).start();
             }
         } finally {
             writeLock.unlock();
@@ -53,13 +78,14 @@ public final class MemberNode extends NodeImpl {
      */
     @Override
     public @Nullable Message handleAppendEntriesRequest(AppendEntriesRequest request, RpcRequestClosure done) {
-        if (snapshotExecutor != null && snapshotExecutor.isInstallingSnapshot()) {
+        if (getLeaderId() == null) {
             writeLock.lock();
             try {
                 if (getNodeState() == State.STATE_FOLLOWER
                         && getLeaderId() == null
-                        && request.getTerm() == (Long) RaftInternals.readField(this, "currTerm")) {
-                    RaftInternals.resumeFollowing(this, requireNonNull(PeerId.parsePeer(request.getServerId())));
+                        && request.getTerm() == termStorage.getTerm()) {
+                    RaftInternals.setLeader(this, requireNonNull(PeerId.parsePeer(request.getServerId())));
+RaftInternals.LAST_LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs());
                 }
             } finally {
                 writeLock.unlock();
@@ -73,7 +99,7 @@ public final class MemberNode extends NodeImpl {
     public void handleReadIndexRequest(ReadIndexRequest request, RpcResponseClosure<ReadIndexResponse> done) {
         readLock.lock();
         try {
-            var membership = (ConfigurationEntry) RaftInternals.readField(this, "conf");
+            var membership = (ConfigurationEntry) RaftInternals.CONFIGURATION.get(this);
             if (isLeader(false) && !(membership.isStable() && membership.contains(getServerId()))) {
                 done.run(new Status(RaftError.EAGAIN, "a membership change is in progress"));
             } else {

@@ -1,72 +1,80 @@
 package io.leasefs.metadata.raft.jraft;
 
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.util.Utils;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
-import java.util.stream.Stream;
+import java.util.concurrent.Future;
 
-/** Reflective access to the private members of JRaft's classes. */
-public final class RaftInternals {
+/**
+ * Every private member of JRaft that this package uses. Loading the class resolves them all, so a version that lacks
+ * one fails at the start of a server and not during an election.
+ */
+final class RaftInternals {
+    /** The version whose source the classes of this package were checked against. */
+    static final String SUPPORTED_VERSION = "1.4.1";
+
+    static final VarHandle LAST_LEADER_TIMESTAMP = findField(NodeImpl.class, "lastLeaderTimestamp", long.class);
+    static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf", ConfigurationEntry.class);
+    static final VarHandle ELECTION_TIMER = findField(NodeImpl.class, "electionTimer", RepeatedTimer.class);
+    static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager", LogManager.class);
+    static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox", BallotBox.class);
+    static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex", long.class);
+    static final VarHandle COPIER_FUTURE = findField(LocalSnapshotCopier.class, "future", Future.class);
+    private static final Method RESET_LEADER_ID = findMethod(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+    private static final Method PRE_VOTE = findMethod(NodeImpl.class, "preVote");
+    private static final Method START_COPY = findMethod(LocalSnapshotCopier.class, "startCopy");
+
     private RaftInternals() {}
 
-    /** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
-    public static long getLastLeaderContactMillis(NodeImpl node) {
-        return (Long) readField(node, "lastLeaderTimestamp");
+    /** The caller holds the node's write lock. */
+    static void setLeader(NodeImpl node, PeerId leader) {
+        invokeMethod(RESET_LEADER_ID, node, leader, Status.OK());
     }
 
-    /** Does what the election timer does: starts a pre-vote if the node is a follower whose leader is silent. */
-    public static void handleElectionTimeout(NodeImpl node) {
-        invokeMethod(NodeImpl.class, node, "handleElectionTimeout");
+    /** The caller holds the node's write lock, and this method releases it. */
+    static void startPreVoteAndUnlock(NodeImpl node) {
+        invokeMethod(PRE_VOTE, node);
     }
 
-    /** Records a contact with {@code leader} in a follower that knows no leader. The caller holds the node's write lock. */
-    static void resumeFollowing(NodeImpl node, PeerId leader) {
-        invokeMethod(NodeImpl.class, node, "resetLeaderId", leader, Status.OK());
-        writeField(NodeImpl.class, node, "lastLeaderTimestamp", Utils.monotonicMs());
+    static void copySnapshot(LocalSnapshotCopier copier) {
+        invokeMethod(START_COPY, copier);
     }
 
-    /** Must precede all requests to the node. */
-    static void setCommitIndex(NodeImpl node, long commitIndex) {
-        writeField(BallotBox.class, readField(node, "ballotBox"), "lastCommittedIndex", commitIndex);
-    }
-
-    public static Object readField(NodeImpl node, String name) {
+    private static void invokeMethod(Method method, Object target, Object... arguments) {
         try {
-            return getAccessibleField(NodeImpl.class, name).get(node);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
-        }
-    }
-
-    static void writeField(Class<?> declaringClass, Object target, String name, Object value) {
-        try {
-            getAccessibleField(declaringClass, name).set(target, value);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
-        }
-    }
-
-    static void invokeMethod(Class<?> declaringClass, Object target, String name, Object... arguments) {
-        try {
-            Method method = declaringClass.getDeclaredMethod(
-                    name, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
-            method.setAccessible(true);
             method.invoke(target, arguments);
-        } catch (InvocationTargetException e) {
-            throw new IllegalStateException("%s.%s failed".formatted(declaringClass.getSimpleName(), name), e);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported JRaft version", e);
+            throw new IllegalStateException(method + " failed", e);
         }
     }
 
-    private static Field getAccessibleField(Class<?> declaringClass, String name) throws NoSuchFieldException {
-        Field field = declaringClass.getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
+    private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
+        } catch (ReflectiveOperationException e) {
+            throw createVersionError(owner, name, e);
+        }
+    }
+
+    private static Method findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
+        try {
+            Method method = owner.getDeclaredMethod(name, parameterTypes);
+            method.setAccessible(true);
+            return method;
+        } catch (ReflectiveOperationException e) {
+            throw createVersionError(owner, name, e);
+        }
+    }
+
+    private static LinkageError createVersionError(Class<?> owner, String name, Throwable cause) {
+        return new LinkageError("JRaft %s is required: %s.%s is missing".formatted(SUPPORTED_VERSION, owner.getName(), name), cause);
     }
 }

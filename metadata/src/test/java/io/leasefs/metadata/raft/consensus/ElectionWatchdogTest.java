@@ -1,32 +1,67 @@
 package io.leasefs.metadata.raft.consensus;
 
-import static io.leasefs.metadata.raft.consensus.ElectionWatchdog.SILENCE_TIMEOUT_MILLIS;
+import static io.leasefs.metadata.raft.consensus.ElectionWatchdog.MAX_TIMEOUT_MILLIS;
+import static io.leasefs.metadata.raft.consensus.ElectionWatchdog.MIN_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ElectionWatchdogTest {
-    private final AtomicInteger timeoutCount = new AtomicInteger();
-    private final ElectionWatchdog watchdog = new ElectionWatchdog(timeoutCount::incrementAndGet);
+    private final List<Long> attemptDelaysMillis = new ArrayList<>();
+    private long term = 1;
+    private long contactMillis;
+    private long nowMillis;
+    private final ElectionWatchdog watchdog = new ElectionWatchdog(lastContactMillis -> attemptDelaysMillis.add(nowMillis - lastContactMillis));
 
-    @Test
-    void countsSilenceFromLastContact() {
-        watchdog.checkSilence(0, SILENCE_TIMEOUT_MILLIS - 1);
-        watchdog.checkSilence(100, SILENCE_TIMEOUT_MILLIS);
-        assertThat(timeoutCount).hasValue(0);
+    @BeforeEach
+    void receivePunctualHeartbeats() {
+        for (int count = 0; count < 1000; count++) {
+            receiveHeartbeatAfter(30);
+        }
+        assertThat(attemptDelaysMillis).isEmpty();
+    }
 
-        watchdog.checkSilence(100, 100 + SILENCE_TIMEOUT_MILLIS);
-        assertThat(timeoutCount).hasValue(1);
+    private void receiveHeartbeatAfter(long gapMillis) {
+        for (long endMillis = nowMillis + gapMillis; nowMillis < endMillis; nowMillis++) {
+            watchdog.checkSilence(term, contactMillis, nowMillis);
+        }
+        contactMillis = nowMillis;
     }
 
     @Test
-    void runsHandlerOncePerSilence() {
-        watchdog.checkSilence(0, 1000);
-        watchdog.checkSilence(0, 2000);
-        assertThat(timeoutCount).hasValue(1);
+    void retriesBrieflyAfterMinimumTimeoutAndAgainInNextSilence() {
+        receiveHeartbeatAfter(5000);
+        assertThat(attemptDelaysMillis).containsExactly(MIN_TIMEOUT_MILLIS, 240L, 280L, 320L, 360L);
 
-        watchdog.checkSilence(2000, 3000);
-        assertThat(timeoutCount).hasValue(2);
+        attemptDelaysMillis.clear();
+        receiveHeartbeatAfter(5000);
+        assertThat(attemptDelaysMillis).startsWith(MAX_TIMEOUT_MILLIS);
+    }
+
+    @Test
+    void lateHeartbeatRaisesTimeoutUntilHeartbeatsArePunctualAgain() {
+        receiveHeartbeatAfter(160);
+        receiveHeartbeatAfter(300);
+        receivePunctualHeartbeats();
+
+        receiveHeartbeatAfter(300);
+        assertThat(attemptDelaysMillis).startsWith(MIN_TIMEOUT_MILLIS);
+    }
+
+    @Test
+    void ownPauseRaisesTimeout() {
+        nowMillis += 300;
+        receiveHeartbeatAfter(20);
+        assertThat(attemptDelaysMillis).isEmpty();
+    }
+
+    @Test
+    void newTermStartsWithMaximumTimeout() {
+        term++;
+        receiveHeartbeatAfter(1000);
+        assertThat(attemptDelaysMillis).startsWith(MAX_TIMEOUT_MILLIS);
     }
 }

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
+import io.leasefs.metadata.raft.jraft.MemberNode;
+
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 
 import com.google.protobuf.ByteString;
@@ -213,7 +215,12 @@ final class TestMember implements StorageDevice {
         return response;
     }
 
-    void overrideVoteGate() {
+    long getMaintenanceRoundCount() { return log.getMember().getMaintenanceRoundCount(); }
+
+/** Does what an election timeout does. */
+void startPreVote() { MemberNode node = log.getMember().getNode(); node.startPreVote(node.getLastContactMillis()); }
+
+void overrideVoteGate() {
         CompletableFuture.runAsync(log::overrideVoteGate, getLoop()).join();
     }
 

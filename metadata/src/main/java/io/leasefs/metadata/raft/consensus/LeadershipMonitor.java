@@ -1,0 +1,86 @@
+package io.leasefs.metadata.raft.consensus;
+
+import com.alipay.sofa.jraft.util.Utils;
+import io.leasefs.metadata.raft.MemberContext;
+import io.leasefs.metadata.raft.jraft.MemberNode;
+import io.leasefs.metadata.raft.storage.StoredState;
+import io.leasefs.protocol.error.LeaseFsException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a leader that cannot serve. As a follower it starts an election after the leader's silence, and as a leader
+ * it hands over when its disk is slow or nearly full. It has its own thread, because the member's other periodic work
+ * blocks on that disk.
+ */
+final class LeadershipMonitor implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(LeadershipMonitor.class);
+    private static final long POLL_INTERVAL_MILLIS = 10;
+
+    /** Edits are refused during an attempt, so one that fails must not be repeated at once. */
+    private static final long HANDOVER_INTERVAL_MILLIS = 2000;
+
+    private final MemberContext context;
+    private final MemberNode node;
+    private final StoredState state;
+    private final StateMachineBridge bridge;
+    private final AdmissionControl admissionControl;
+    private final GroupAdministrator administrator;
+    private final ElectionWatchdog watchdog;
+    private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector();
+    private final ScheduledExecutorService thread;
+    private long nextHandoverMillis = Long.MIN_VALUE;
+
+    LeadershipMonitor(MemberContext context, MemberNode node, StoredState state, StateMachineBridge bridge, AdmissionControl admissionControl, GroupAdministrator administrator) {
+        this.context = context;
+        this.node = node;
+        this.state = state;
+        this.bridge = bridge;
+        this.admissionControl = admissionControl;
+        this.administrator = administrator;
+        watchdog = new ElectionWatchdog(node::startPreVote);
+        thread = Executors.newSingleThreadScheduledExecutor(context.createThreadFactory("raft-leadership"));
+    }
+
+    void start(Supplier<List<String>> memberAddresses) {
+        thread.scheduleWithFixedDelay(() -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkLeadership(List<String> memberAddresses) {
+        try {
+            long nowMillis = Utils.monotonicMs();
+            boolean isDiskSlow = slowDiskDetector.checkLag(node.getCommitIndex(), Math.max(state.getLog().getLastLogIndex(), state.getImageStore().getLastSnapshotIndex()), nowMillis);
+            if (!node.isLeader(false)) {
+                watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
+            } else if (bridge.isLeader() && nowMillis >= nextHandoverMillis && (isDiskSlow || !admissionControl.hasDiskSpace())) {
+                nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
+                String reason = isDiskSlow ? "slower than those of the followers" : "nearly full";
+                memberAddresses.stream()
+                        .filter(peer -> !peer.equals(context.address()))
+                        .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
+            }
+        } catch (RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
+    }
+
+    /** The first peer that answers and has free space gets the leadership. */
+    private void tryHandOver(String peer, String reason) {
+        try {
+            administrator.transferLeadership(peer);
+            logger.warn("The disk is {}; handing leadership to {}", reason, peer);
+        } catch (LeaseFsException error) {
+            logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+}
