@@ -26,7 +26,9 @@ import java.util.function.Supplier;
 final class GroupAdministrator {
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
 
-    private final String address;
+    private static final Duration SILENCE_DURATION = Duration.ofMillis(700);
+
+private final String address;
     private final NodeImpl node;
     private final PeerTransport transport;
     private final Supplier<ProbeResponse> ownState;
@@ -75,7 +77,13 @@ final class GroupAdministrator {
         transport.sendRequest(successor, request, RaftSettings.QUORUM_TIMEOUT_MILLIS);
     }
 
-    /** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */
+    /**
+ * Falls silent for longer than the followers' election timeout. Unlike a transfer, that needs no round trip over a slow
+ * link. If nobody is elected, this member goes on leading.
+ */
+void giveWay() { transport.suspendAppends(SILENCE_DURATION); }
+
+/** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */
     void setMembers(List<String> addresses) throws LeaseFsException {
         for (String member : addresses) {
             if (member.equals(address)) {

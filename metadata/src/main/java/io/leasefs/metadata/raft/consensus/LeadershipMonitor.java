@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
+import java.util.concurrent.CompletableFuture;
+
 import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a leader that cannot serve. As a follower it starts an election after the leader's silence, and as a leader
- * it hands over when its disk is slow or nearly full. It has its own thread, because the member's other periodic work
+ * it gives way when its link or disk is slow, or its disk is nearly full. It has its own thread, because the member's other periodic work
  * blocks on that disk.
  */
 final class LeadershipMonitor implements AutoCloseable {
@@ -33,10 +35,13 @@ final class LeadershipMonitor implements AutoCloseable {
     private final GroupAdministrator administrator;
     private final ElectionWatchdog watchdog;
     private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector();
-    private final ScheduledExecutorService thread;
+    private final SlowLinkDetector slowLinkDetector;
+private final ScheduledExecutorService thread;
+private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
     private long nextHandoverMillis = Long.MIN_VALUE;
 
-    LeadershipMonitor(MemberContext context, MemberNode node, StoredState state, StateMachineBridge bridge, AdmissionControl admissionControl, GroupAdministrator administrator) {
+    LeadershipMonitor(MemberContext context, MemberNode node, StoredState state, StateMachineBridge bridge, AdmissionControl admissionControl, GroupAdministrator administrator, SlowLinkDetector slowLinkDetector) {
+this.slowLinkDetector = slowLinkDetector;
         this.context = context;
         this.node = node;
         this.state = state;
@@ -63,7 +68,14 @@ final class LeadershipMonitor implements AutoCloseable {
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
                         .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
-            }
+} else if (linkCheck.isDone() && slowLinkDetector.isLinkSuspected(memberAddresses)) {
+linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
+if (isConfirmed) {
+administrator.giveWay();
+logger.warn("The link to the other members is slower than those between them; giving up leadership");
+}
+});
+}
         } catch (RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
+import java.time.Duration;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
@@ -52,7 +54,14 @@ final class PeerTransport implements AutoCloseable {
         return channel != null && channel.isUpgraded();
     }
 
-    /** Closes the channels to the selected addresses. A later request opens one again. */
+    synchronized long getRoundTripNanos(String address) {
+PeerChannel channel = channelsByAddress.get(address);
+return channel == null ? 0 : channel.getRoundTripNanos();
+}
+
+synchronized void suspendAppends(Duration duration) { channelsByAddress.values().forEach(channel -> channel.suspendAppends(duration)); }
+
+/** Closes the channels to the selected addresses. A later request opens one again. */
     void closeChannels(Predicate<String> isSelected) {
         List<PeerChannel> removedChannels;
         synchronized (this) {
@@ -101,7 +110,10 @@ final class PeerTransport implements AutoCloseable {
     }
 
     CompletableFuture<ProbeResponse> probePeer(String address) {
-        return sendRequest(address, ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
+        return probePeer(address, ProbeRequest.getDefaultInstance()); }
+
+CompletableFuture<ProbeResponse> probePeer(String address, ProbeRequest request) {
+return sendRequest(address, request, PROBE_TIMEOUT_MILLIS)
                 .thenApply(ProbeResponse.class::cast);
     }
 

@@ -56,6 +56,7 @@ final class RaftMember implements AutoCloseable {
     private final StateMachineBridge bridge;
     private final MemberNode node;
 private final LeadershipMonitor leadershipMonitor;
+private final SlowLinkDetector slowLinkDetector;
     private final LogManager logManager;
     private final GroupAdministrator administrator;
     private final ScheduledExecutorService maintenanceThread;
@@ -96,7 +97,8 @@ private final LeadershipMonitor leadershipMonitor;
         logManager = node.getLogManager();
         commitIndex = node::getCommitIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
-        leadershipMonitor = new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator);
+        slowLinkDetector = new SlowLinkDetector(context.address(), transport);
+leadershipMonitor = new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator, slowLinkDetector);
 membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
         gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
@@ -165,7 +167,9 @@ ProbeResponse answerProbe() {
                 .build();
     }
 
-    GroupAdministrator getAdministrator() {
+    CompletableFuture<Long> measureRoundTrip(String excludedAddress) { return slowLinkDetector.measureRoundTrip(membership.getAddressesList(), excludedAddress); }
+
+GroupAdministrator getAdministrator() {
         return administrator;
     }
 

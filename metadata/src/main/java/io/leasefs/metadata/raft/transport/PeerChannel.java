@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.transport;
 
+import java.time.Duration;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
@@ -36,6 +38,9 @@ public final class PeerChannel {
     private CompletableFuture<?> awaitedAppend = CompletableFuture.completedFuture(null);
     private long awaitedAppendTerm;
     private volatile int logFormatVersion;
+private volatile long appendResumeNanos = System.nanoTime();
+private volatile long lastRoundTripNanos;
+private volatile long roundTripNanos;
 
     public PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
         this.restartTracker = restartTracker;
@@ -51,7 +56,7 @@ public final class PeerChannel {
             if (System.nanoTime() - lastFailureNanos < HEARTBEAT_BACKOFF_NANOS) {
                 return CompletableFuture.failedFuture(new IOException("the member is unreachable"));
             }
-            return limitCalls(heartbeatPermits, () -> startCall(message, RaftSettings.QUORUM_TIMEOUT_MILLIS));
+            return limitCalls(heartbeatPermits, () -> sendHeartbeat(message));
         }
         return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
     }
@@ -61,7 +66,13 @@ public final class PeerChannel {
         return logFormatVersion >= MetadataState.LOG_FORMAT_VERSION;
     }
 
-    public void closeChannel() {
+    /** Returns the shorter round trip of the last two heartbeats, so that one pause does not count. */
+public long getRoundTripNanos() { return roundTripNanos; }
+
+/** Fails the heartbeats and appends of the next {@code duration}, also those that are queued now. */
+public void suspendAppends(Duration duration) { appendResumeNanos = System.nanoTime() + duration.toNanos(); }
+
+public void closeChannel() {
         channel.shutdownNow();
     }
 
@@ -75,14 +86,27 @@ public final class PeerChannel {
             awaitedAppend = CompletableFuture.completedFuture(null);
         }
         CompletableFuture<CompletableFuture<PeerResponse>> start =
-                awaitedAppend.thenApply(_ -> startCall(message, timeoutMillis));
+                awaitedAppend.thenApply(_ -> startAppend(message, timeoutMillis));
         CompletableFuture<PeerResponse> response = start.thenCompose(call -> call);
         awaitedAppend = message.getSerializedSize() > MAX_SINGLE_FRAME_BYTES ? response : start;
         awaitedAppendTerm = term;
         return response;
     }
 
-    private static CompletableFuture<PeerResponse> limitCalls(
+    private CompletableFuture<PeerResponse> sendHeartbeat(MemberMessage message) {
+long startNanos = System.nanoTime();
+return startAppend(message, RaftSettings.QUORUM_TIMEOUT_MILLIS).whenComplete((_, failure) -> {
+long elapsedNanos = failure == null ? System.nanoTime() - startNanos : 0;
+roundTripNanos = Math.min(lastRoundTripNanos, elapsedNanos);
+lastRoundTripNanos = elapsedNanos;
+});
+}
+
+private CompletableFuture<PeerResponse> startAppend(MemberMessage message, long timeoutMillis) {
+return System.nanoTime() - appendResumeNanos < 0 ? CompletableFuture.failedFuture(new IOException("this leader is giving way")) : startCall(message, timeoutMillis);
+}
+
+private static CompletableFuture<PeerResponse> limitCalls(
             Semaphore permits, Supplier<CompletableFuture<PeerResponse>> call) {
         if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(new IOException("too many outstanding requests"));

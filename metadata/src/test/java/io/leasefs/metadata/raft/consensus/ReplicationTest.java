@@ -123,4 +123,21 @@ class ReplicationTest {
             assertThat(read.join().orElseThrow()).containsSubsequence(group.acknowledgedEntries);
         }
     }
+
+
+@Test
+void leaderWithSlowLinkGivesWay() throws IOException {
+try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+group.commitEntries(3);
+group.assertAcknowledgedEntriesEverywhere();
+TestMember leader = group.waitForLeader();
+
+// Entries arrive in time, so no follower sees a silence.
+leader.responseDelayMillis = 100;
+group.commitEntriesUntil("another member leads", () -> !group.waitForLeader().equals(leader));
+
+leader.responseDelayMillis = 0;
+group.assertAcknowledgedEntriesEverywhere();
+}
+}
 }

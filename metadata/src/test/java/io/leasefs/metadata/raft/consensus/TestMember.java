@@ -66,7 +66,10 @@ final class TestMember implements StorageDevice {
     /** Whether this member's responses lack a log format version, as those of release 0.1.0 do. */
     volatile boolean isOldRelease;
 
-    volatile long usableBytes = Long.MAX_VALUE;
+    /** Delays each response to a request of this member, as a slow link does. */
+volatile long responseDelayMillis;
+
+volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
 
@@ -272,8 +275,10 @@ void overrideVoteGate() {
 
         @Override
         public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            ClientCall<Q, R> call = channel.newCall(
-                    method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
+            if (responseDelayMillis > 0) {
+options = options.withExecutor(CompletableFuture.delayedExecutor(responseDelayMillis, TimeUnit.MILLISECONDS));
+}
+ClientCall<Q, R> call = channel.newCall( method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
             return new SimpleForwardingClientCall<>(call) {
                 private volatile Message request;
 
