@@ -92,7 +92,7 @@ groups:
           summary: The cluster refuses new recordings. leasefs admin status prints the remedy.
 
       - alert: LeaseFsOperatorNeeded
-        expr: leasefs_alert{kind!~"cluster_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining"}
+        expr: leasefs_alert{kind!~"cluster_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining|maintenance"}
         for: 10m
         labels: {severity: warning}
         annotations:

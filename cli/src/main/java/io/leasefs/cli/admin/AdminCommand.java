@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
             RestoreCommand.class,
             AdminCommand.ResumeExpiryCommand.class,
             RebalanceCommand.class,
+            MaintenanceCommand.class,
             AdminCommand.DecommissionCommand.class,
             AdminCommand.RecommissionCommand.class,
             AdminCommand.RemoveServerCommand.class,

@@ -14,14 +14,9 @@ final class Redundancy {
     private Redundancy() {}
 
     static List<String> listProblems(ClusterStatus leader, GroupStatus group) {
-        List<String> problems = new ArrayList<>();
-        for (String member : leader.getServer().getMemberAddressesList()) {
-            findMemberProblem(leader.getServer(), group, member).ifPresent(problems::add);
-        }
+        List<String> problems = new ArrayList<>(listMemberProblems(leader, group));
         StorageStatus storage = leader.getStorage();
-        List<String> absentNames = storage.getServersList().stream()
-                .filter(server -> server.getState() == ChunkServerStatus.State.SILENT
-                        || server.getState() == ChunkServerStatus.State.REPORTING)
+        List<String> absentNames = listAbsentServers(storage).stream()
                 .map(ChunkServerStatus::getName)
                 .toList();
         if (!absentNames.isEmpty()) {
@@ -41,6 +36,20 @@ final class Redundancy {
             problems.add(chunkCount + " chunks lack three current replicas");
         }
         return problems;
+    }
+
+    static List<String> listMemberProblems(ClusterStatus leader, GroupStatus group) {
+        return leader.getServer().getMemberAddressesList().stream()
+                .flatMap(member -> findMemberProblem(leader.getServer(), group, member).stream())
+                .toList();
+    }
+
+    /** Returns the chunk servers that are neither live nor declared dead. */
+    static List<ChunkServerStatus> listAbsentServers(StorageStatus storage) {
+        return storage.getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.SILENT
+                        || server.getState() == ChunkServerStatus.State.REPORTING)
+                .toList();
     }
 
     /** Returns why the member at {@code address} could not take over from the leader at once. */

@@ -22,6 +22,11 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait (default: 30m).")
     Duration timeout = Duration.ofMinutes(30);
 
+    @Option(
+            names = "--metadata",
+            description = "Wait only until a metadata server may be stopped, whatever the state of the chunks.")
+    boolean isMetadataOnly;
+
     @Override
     void runWithConnection(AdminConnection connection) throws IOException, InterruptedException {
         var deadline = new Deadline(timeout, POLL_INTERVAL);
@@ -30,7 +35,9 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
         while (true) {
             Thread.sleep(POLL_INTERVAL);
             GroupStatus group = connection.fetchGroupStatus();
-            List<String> problems = leader.map(status -> Redundancy.listProblems(status, group))
+            List<String> problems = leader.map(status -> isMetadataOnly
+                            ? Redundancy.listMemberProblems(status, group)
+                            : Redundancy.listProblems(status, group))
                     .orElseGet(() -> List.of("there is no leader" + group.describeProblems()));
             if (!problems.isEmpty()) {
                 deadline.waitForNextPoll(String.join("; ", problems));
@@ -45,7 +52,8 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
 
     private void printResult(ClusterStatus leader) throws IOException {
         stdout.printLine(
-                "One node may be stopped. The leader is %s.", leader.getServer().getAddress());
+                "One %s may be stopped. The leader is %s.",
+                isMetadataOnly ? "metadata server" : "node", leader.getServer().getAddress());
         if (leader.getServer().getMemberAddressesCount() == 1) {
             stdout.printLine("Namespace operations wait while the only metadata server is down.");
         }
@@ -53,7 +61,7 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE
                         && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
                 .count();
-        if (usableCount <= Protocols.REPLICA_COUNT) {
+        if (!isMetadataOnly && usableCount <= Protocols.REPLICA_COUNT) {
             stdout.printLine("Flushes wait while one of the %d chunk servers is down.", usableCount);
         }
     }

@@ -90,8 +90,9 @@ public final class ServerMonitor {
             if (getState(server) == ChunkServerStatus.State.LIVE) {
                 liveCount++;
                 lastLiveNanos.put(server.getStorageId(), nowNanos);
-            } else if (nowNanos - lastLiveNanos.computeIfAbsent(server.getStorageId(), _ -> nowNanos)
-                    > absenceThresholdNanos) {
+            } else if (!server.hasMaintenance()
+                    && nowNanos - lastLiveNanos.computeIfAbsent(server.getStorageId(), _ -> nowNanos)
+                            > absenceThresholdNanos) {
                 absentServers.add(server);
             }
         }

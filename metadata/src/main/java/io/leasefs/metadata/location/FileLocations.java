@@ -160,7 +160,7 @@ public final class FileLocations {
     }
 
     /** Replaces the content of {@code slots} with the slots of one chunk. */
-    void readSlots(int chunkIndex, IntList slots) {
+    public void readSlots(int chunkIndex, IntList slots) {
         slots.clear();
         long word = getWord(chunkIndex);
         for (int shift = 0; shift < PACKED_BITS; shift += SLOT_BITS) {

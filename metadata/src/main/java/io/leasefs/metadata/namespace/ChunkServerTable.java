@@ -5,18 +5,27 @@ import io.leasefs.metadata.wire.SetDecommission;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Maintenance;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The registered chunk servers. A name has one storage id at a time. */
 public final class ChunkServerTable {
+    private static final long MIN_MAINTENANCE_SECONDS = 60;
+    private static final long MAX_MAINTENANCE_SECONDS = 24 * 3600;
+
     private final Long2ObjectAVLTreeMap<ChunkServerRecord> serversByStorageId = new Long2ObjectAVLTreeMap<>();
     private final Map<String, ChunkServerRecord> serversByName = new HashMap<>();
     private final StateListener listener;
+
+    /** That of the records that have one, or null if it must be looked up again. */
+    private @Nullable Maintenance maintenance;
 
     ChunkServerTable(StateListener listener) {
         this.listener = listener;
@@ -48,11 +57,83 @@ public final class ChunkServerTable {
         return !server.getIsDead() && server.getDecommissionId() == 0;
     }
 
+    /** Returns the current maintenance, or the default instance. */
+    public Maintenance getMaintenance() {
+        if (maintenance == null) {
+            maintenance = getServers().stream()
+                    .filter(ChunkServerRecord::hasMaintenance)
+                    .map(ChunkServerRecord::getMaintenance)
+                    .findFirst()
+                    .orElse(Maintenance.getDefaultInstance());
+        }
+        return maintenance;
+    }
+
+    /** Has no effect if the domain is in maintenance already. */
+    void startMaintenance(Maintenance request) throws LeaseFsException {
+        String domain = request.getFailureDomain();
+        if (request.getId() == 0
+                || request.getDurationSeconds() < MIN_MAINTENANCE_SECONDS
+                || request.getDurationSeconds() > MAX_MAINTENANCE_SECONDS) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the duration of a maintenance must be between 1m and 1d, got %d s",
+                    request.getDurationSeconds());
+        }
+        if (getMaintenance().getId() != 0) {
+            if (getMaintenance().getFailureDomain().equals(domain)) {
+                return;
+            }
+            throw LeaseFsException.create(
+                    ErrorCode.ALREADY_EXISTS,
+                    "failure domain %s is in maintenance; end that first",
+                    getMaintenance().getFailureDomain());
+        }
+        List<ChunkServerRecord> servers = getServers().stream()
+                .filter(server -> server.getFailureDomain().equals(domain))
+                .toList();
+        if (servers.isEmpty()) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_FOUND, "no chunk server is registered in failure domain %s", domain);
+        }
+        checkRemainingServers(
+                "a maintenance of " + domain,
+                server -> server.getFailureDomain().equals(domain));
+        servers.forEach(
+                server -> putServer(server.toBuilder().setMaintenance(request).build()));
+    }
+
+    void endMaintenance(long maintenanceId) {
+        getServers().stream()
+                .filter(server ->
+                        server.hasMaintenance() && server.getMaintenance().getId() == maintenanceId)
+                .toList()
+                .forEach(server ->
+                        putServer(server.toBuilder().clearMaintenance().build()));
+    }
+
+    private void checkRemainingServers(String action, Predicate<ChunkServerRecord> isLeaving) throws LeaseFsException {
+        long remainingCount = getServers().stream()
+                .filter(server -> !isLeaving.test(server) && isInService(server) && !server.hasMaintenance())
+                .count();
+        if (remainingCount < Protocols.REPLICA_COUNT) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_ENOUGH_SERVERS,
+                    "%s would leave %d chunk servers in service, and a chunk needs %d",
+                    action,
+                    remainingCount,
+                    Protocols.REPLICA_COUNT);
+        }
+    }
+
     void registerServer(ChunkServerRecord server) {
         ChunkServerRecord nameOwner = findServerByName(server.getName());
-        putServer(server.toBuilder()
-                .setDecommissionId(nameOwner == null ? 0 : nameOwner.getDecommissionId())
-                .build());
+        ChunkServerRecord.Builder record =
+                server.toBuilder().setDecommissionId(nameOwner == null ? 0 : nameOwner.getDecommissionId());
+        if (getMaintenance().getId() != 0 && getMaintenance().getFailureDomain().equals(server.getFailureDomain())) {
+            record.setMaintenance(getMaintenance());
+        }
+        putServer(record.build());
     }
 
     void setDecommission(SetDecommission edit) throws LeaseFsException {
@@ -61,16 +142,8 @@ public final class ChunkServerTable {
         if (isStart == (server.getDecommissionId() != 0)) {
             return;
         }
-        long remainingCount = getServers().stream()
-                .filter(other -> !other.equals(server) && isInService(other))
-                .count();
-        if (isStart && remainingCount < Protocols.REPLICA_COUNT) {
-            throw LeaseFsException.create(
-                    ErrorCode.NOT_ENOUGH_SERVERS,
-                    "decommissioning %s would leave %d chunk servers in service, and a chunk needs %d",
-                    edit.getName(),
-                    remainingCount,
-                    Protocols.REPLICA_COUNT);
+        if (isStart) {
+            checkRemainingServers("decommissioning " + edit.getName(), server::equals);
         }
         putServer(server.toBuilder().setDecommissionId(edit.getDecommissionId()).build());
     }
@@ -85,6 +158,7 @@ public final class ChunkServerTable {
             serversByName.remove(before.getName());
         }
         serversByName.put(server.getName(), server);
+        maintenance = null;
         listener.onServerChanged(before, server);
     }
 
@@ -99,6 +173,7 @@ public final class ChunkServerTable {
         ChunkServerRecord before = serversByStorageId.remove(storageId);
         if (before != null) {
             serversByName.remove(before.getName());
+            maintenance = null;
             listener.onServerChanged(before, null);
         }
     }

@@ -117,7 +117,8 @@ final class Rebalancer {
 
     private void computeBalances() {
         List<ServerState> servers = scope.directory().getServers().stream()
-                .filter(server -> scope.isLive(server.getStream()) && !server.isDecommissioned())
+                .filter(server ->
+                        scope.isLive(server.getStream()) && !server.isDecommissioned() && !server.isInMaintenance())
                 .toList();
         double replicaCount = 0;
         double capacityBytes = 1;

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,11 @@ public final class LocationSweeper {
             listener.onSweepStart();
         }
         runStep(new Sweep());
+    }
+
+    /** Starts a scan for the chunks that depend on the servers that match {@code isStopping}. */
+    public AvailabilityScan startAvailabilityScan(Predicate<ServerState> isStopping) {
+        return new AvailabilityScan(loop, workerPool, directory, locations, isStopping);
     }
 
     public void close() {

@@ -72,7 +72,10 @@ public final class ServerDirectory {
     public ReplicaPlacer<ServerState> getPlacer() {
         if (placer == null) {
             placer = new ReplicaPlacer<>(servers.values().stream()
-                    .filter(server -> server.isResponsive && server.isInService() && hasSpace(server))
+                    .filter(server -> server.isResponsive
+                            && server.isInService()
+                            && !server.isInMaintenance()
+                            && hasSpace(server))
                     .toList());
         }
         return placer;

@@ -76,6 +76,11 @@ public final class ServerState implements PlacementCandidate {
         return registration != null && ChunkServerTable.isInService(registration);
     }
 
+    /** Returns whether the server gets no new replica, while its present ones count. */
+    public boolean isInMaintenance() {
+        return registration != null && registration.hasMaintenance();
+    }
+
     /** Returns the logged {@code decommission_id}, or 0. */
     public long getDecommissionId() {
         return registration == null ? 0 : registration.getDecommissionId();

@@ -69,6 +69,14 @@ final class AdminCommands {
                             scope.loop().getRandom().nextLong() | 1,
                             callback);
                 case RECOMMISSION_SERVER_NAME -> setDecommission(request.getRecommissionServerName(), 0, callback);
+                case START_MAINTENANCE ->
+                    scope.proposeEdit(
+                            Edit.newBuilder()
+                                    .setStartMaintenance(request.getStartMaintenance().toBuilder()
+                                            .setId(scope.loop().getRandom().nextLong() | 1)),
+                            callback);
+                case END_MAINTENANCE_ID ->
+                    scope.proposeEdit(Edit.newBuilder().setEndMaintenanceId(request.getEndMaintenanceId()), callback);
                 case REBALANCE_BYTES_PER_SECOND ->
                     scope.proposeEdit(
                             Edit.newBuilder()

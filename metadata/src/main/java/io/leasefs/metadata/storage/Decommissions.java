@@ -2,6 +2,7 @@ package io.leasefs.metadata.storage;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
+import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
@@ -26,10 +27,11 @@ final class Decommissions {
         this.scope = scope;
     }
 
-    /** Sends the logged {@code decommission_id} to each server whose heartbeat shows another one. */
-    void notifyServers() {
+    /** Sends the {@code decommission_id} of a decommission or a maintenance to each server whose heartbeat shows another one. */
+    void notifyServers(DomainMaintenance maintenance) {
         for (ServerState server : scope.directory().getServers()) {
-            long decommissionId = server.getDecommissionId();
+            long decommissionId =
+                    server.isDecommissioned() ? server.getDecommissionId() : maintenance.getDrainId(server);
             if (server.isResponsive() && server.getUsage().getDecommissionId() != decommissionId) {
                 scope.commands().addCommand(server.getStream(), command -> command.setDecommissionId(decommissionId));
             }

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -53,6 +54,7 @@ final class StorageLeader implements ReportListener {
     private final AdminCommands adminCommands;
     private final long chunkSizeBytes;
     private final Decommissions decommissions;
+    private final DomainMaintenance maintenance;
     private long nextAnnouncementNanos;
 
     StorageLeader(
@@ -88,6 +90,7 @@ final class StorageLeader implements ReportListener {
         chunkSizeBytes = settings.chunkSizeBytes();
 
         decommissions = new Decommissions(scope);
+        maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
@@ -133,7 +136,8 @@ final class StorageLeader implements ReportListener {
             sweeper.startPendingSweep();
         }
         announcePosition();
-        decommissions.notifyServers();
+        maintenance.runPeriodicWork();
+        decommissions.notifyServers(maintenance);
         copies.expireCopies();
         copies.updateWindow();
         recoveries.runPeriodicWork();
@@ -188,6 +192,7 @@ final class StorageLeader implements ReportListener {
         monitor.describeServers(status);
         CapacityAlerts.addAlerts(status, chunkSizeBytes);
         decommissions.describeDecommissions(status);
+        maintenance.describeMaintenance(status);
         recoveries.describeRecoveries(status);
         repair.describeRepair(status);
         status.getStorageBuilder().setIssuedCopyCount(copies.getIssuedCount());

@@ -156,10 +156,6 @@ class DecommissionTest extends ScenarioFixture {
         runAdminCommand(AdminRequest.newBuilder().setDecommissionServerName(server.toString()));
     }
 
-    private void runAdminCommand(AdminRequest.Builder command) throws IOException {
-        cluster.waitForResult(client.getAsyncClient().runAdminCommand(command.build()));
-    }
-
     private long countDrainedServers() throws IOException {
         return getLeaderStatus().getStorage().getServersList().stream()
                 .filter(server -> server.getDecommission() == ChunkServerStatus.Decommission.DRAINED)

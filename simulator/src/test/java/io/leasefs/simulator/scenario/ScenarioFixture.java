@@ -10,6 +10,7 @@ import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -121,6 +122,10 @@ abstract class ScenarioFixture {
         waitForReplication(path);
         runForSeconds(1);
         return recording;
+    }
+
+    void runAdminCommand(AdminRequest.Builder command) throws IOException {
+        cluster.waitForResult(client.getAsyncClient().runAdminCommand(command.build()));
     }
 
     void runForSeconds(long seconds) {

@@ -54,7 +54,8 @@ final class ElectionWatchdog {
             attemptCount = 0;
         }
         boolean isDue = attemptCount == 0
-                ? nowMillis - contactMillis >= Math.clamp((long) (2 * longestGapMillis), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
+                ? nowMillis - contactMillis
+                        >= Math.clamp((long) (2 * longestGapMillis), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
                 : nowMillis - attemptMillis >= RETRY_INTERVAL_MILLIS;
         if (isDue && attemptCount < MAX_ATTEMPT_COUNT) {
             attemptCount++;

@@ -28,7 +28,7 @@ final class GroupAdministrator {
 
     private static final Duration SILENCE_DURATION = Duration.ofMillis(700);
 
-private final String address;
+    private final String address;
     private final NodeImpl node;
     private final PeerTransport transport;
     private final Supplier<ProbeResponse> ownState;
@@ -78,12 +78,14 @@ private final String address;
     }
 
     /**
- * Falls silent for longer than the followers' election timeout. Unlike a transfer, that needs no round trip over a slow
- * link. If nobody is elected, this member goes on leading.
- */
-void giveWay() { transport.suspendAppends(SILENCE_DURATION); }
+     * Falls silent for longer than the followers' election timeout. Unlike a transfer, that needs no round trip over a slow
+     * link. If nobody is elected, this member goes on leading.
+     */
+    void giveWay() {
+        transport.suspendAppends(SILENCE_DURATION);
+    }
 
-/** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */
+    /** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */
     void setMembers(List<String> addresses) throws LeaseFsException {
         for (String member : addresses) {
             if (member.equals(address)) {

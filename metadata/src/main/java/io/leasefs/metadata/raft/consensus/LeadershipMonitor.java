@@ -1,13 +1,12 @@
 package io.leasefs.metadata.raft.consensus;
 
-import java.util.concurrent.CompletableFuture;
-
 import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.protocol.error.LeaseFsException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -36,12 +35,19 @@ final class LeadershipMonitor implements AutoCloseable {
     private final ElectionWatchdog watchdog;
     private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector();
     private final SlowLinkDetector slowLinkDetector;
-private final ScheduledExecutorService thread;
-private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
+    private final ScheduledExecutorService thread;
+    private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
     private long nextHandoverMillis = Long.MIN_VALUE;
 
-    LeadershipMonitor(MemberContext context, MemberNode node, StoredState state, StateMachineBridge bridge, AdmissionControl admissionControl, GroupAdministrator administrator, SlowLinkDetector slowLinkDetector) {
-this.slowLinkDetector = slowLinkDetector;
+    LeadershipMonitor(
+            MemberContext context,
+            MemberNode node,
+            StoredState state,
+            StateMachineBridge bridge,
+            AdmissionControl admissionControl,
+            GroupAdministrator administrator,
+            SlowLinkDetector slowLinkDetector) {
+        this.slowLinkDetector = slowLinkDetector;
         this.context = context;
         this.node = node;
         this.state = state;
@@ -53,29 +59,38 @@ this.slowLinkDetector = slowLinkDetector;
     }
 
     void start(Supplier<List<String>> memberAddresses) {
-        thread.scheduleWithFixedDelay(() -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                () -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void checkLeadership(List<String> memberAddresses) {
         try {
             long nowMillis = Utils.monotonicMs();
-            boolean isDiskSlow = slowDiskDetector.checkLag(node.getCommitIndex(), Math.max(state.getLog().getLastLogIndex(), state.getImageStore().getLastSnapshotIndex()), nowMillis);
+            boolean isDiskSlow = slowDiskDetector.checkLag(
+                    node.getCommitIndex(),
+                    Math.max(
+                            state.getLog().getLastLogIndex(),
+                            state.getImageStore().getLastSnapshotIndex()),
+                    nowMillis);
             if (!node.isLeader(false)) {
                 watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
-            } else if (bridge.isLeader() && nowMillis >= nextHandoverMillis && (isDiskSlow || !admissionControl.hasDiskSpace())) {
+            } else if (bridge.isLeader()
+                    && nowMillis >= nextHandoverMillis
+                    && (isDiskSlow || !admissionControl.hasDiskSpace())) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
                 String reason = isDiskSlow ? "slower than those of the followers" : "nearly full";
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
                         .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
-} else if (linkCheck.isDone() && slowLinkDetector.isLinkSuspected(memberAddresses)) {
-linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
-if (isConfirmed) {
-administrator.giveWay();
-logger.warn("The link to the other members is slower than those between them; giving up leadership");
-}
-});
-}
+            } else if (linkCheck.isDone() && slowLinkDetector.isLinkSuspected(memberAddresses)) {
+                linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
+                    if (isConfirmed) {
+                        administrator.giveWay();
+                        logger.warn(
+                                "The link to the other members is slower than those between them; giving up leadership");
+                    }
+                });
+            }
         } catch (RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }

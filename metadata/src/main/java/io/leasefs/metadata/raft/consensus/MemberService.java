@@ -1,7 +1,5 @@
 package io.leasefs.metadata.raft.consensus;
 
-import io.leasefs.metadata.wire.ProbeResponse;
-
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -31,6 +29,7 @@ import io.leasefs.metadata.raft.transport.MemberMessages;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -135,11 +134,15 @@ final class MemberService implements AutoCloseable {
     /** Returns the response, or null if it is sent later through {@code reply}. */
     private static @Nullable Message dispatchRequest(RaftMember member, Message request, RpcRequestClosure reply) {
         if (request instanceof ProbeRequest probe) {
-if (probe.getExcludedAddress().isEmpty()) { return member.answerProbe(); }
-ProbeResponse.Builder response = member.answerProbe().toBuilder();
-var _ = member.measureRoundTrip(probe.getExcludedAddress()).thenAccept(nanos -> reply.sendResponse(response.setMajorityRoundTripNanos(nanos).build()));
-return null;
-}
+            if (probe.getExcludedAddress().isEmpty()) {
+                return member.answerProbe();
+            }
+            ProbeResponse.Builder response = member.answerProbe().toBuilder();
+            var _ = member.measureRoundTrip(probe.getExcludedAddress())
+                    .thenAccept(nanos -> reply.sendResponse(
+                            response.setMajorityRoundTripNanos(nanos).build()));
+            return null;
+        }
         VoteGate gate = member.getGate();
         if (!gate.isOpen()) {
             return createRefusal("the vote gate is closed");

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.raft.consensus;
 
-import java.time.Duration;
-
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
@@ -11,6 +9,7 @@ import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,13 +54,15 @@ final class PeerTransport implements AutoCloseable {
     }
 
     synchronized long getRoundTripNanos(String address) {
-PeerChannel channel = channelsByAddress.get(address);
-return channel == null ? 0 : channel.getRoundTripNanos();
-}
+        PeerChannel channel = channelsByAddress.get(address);
+        return channel == null ? 0 : channel.getRoundTripNanos();
+    }
 
-synchronized void suspendAppends(Duration duration) { channelsByAddress.values().forEach(channel -> channel.suspendAppends(duration)); }
+    synchronized void suspendAppends(Duration duration) {
+        channelsByAddress.values().forEach(channel -> channel.suspendAppends(duration));
+    }
 
-/** Closes the channels to the selected addresses. A later request opens one again. */
+    /** Closes the channels to the selected addresses. A later request opens one again. */
     void closeChannels(Predicate<String> isSelected) {
         List<PeerChannel> removedChannels;
         synchronized (this) {
@@ -110,11 +111,11 @@ synchronized void suspendAppends(Duration duration) { channelsByAddress.values()
     }
 
     CompletableFuture<ProbeResponse> probePeer(String address) {
-        return probePeer(address, ProbeRequest.getDefaultInstance()); }
+        return probePeer(address, ProbeRequest.getDefaultInstance());
+    }
 
-CompletableFuture<ProbeResponse> probePeer(String address, ProbeRequest request) {
-return sendRequest(address, request, PROBE_TIMEOUT_MILLIS)
-                .thenApply(ProbeResponse.class::cast);
+    CompletableFuture<ProbeResponse> probePeer(String address, ProbeRequest request) {
+        return sendRequest(address, request, PROBE_TIMEOUT_MILLIS).thenApply(ProbeResponse.class::cast);
     }
 
     @Override

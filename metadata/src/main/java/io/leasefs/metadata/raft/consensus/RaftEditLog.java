@@ -1,11 +1,10 @@
 package io.leasefs.metadata.raft.consensus;
 
-import com.google.common.annotations.VisibleForTesting;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -144,9 +143,13 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
         }
     }
 
-    @VisibleForTesting @Nullable RaftMember getMember() { return member; }
+    @VisibleForTesting
+    @Nullable
+    RaftMember getMember() {
+        return member;
+    }
 
-private static Status createStoppedStatus() {
+    private static Status createStoppedStatus() {
         return new Status(RaftError.EHOSTDOWN, "the member is not running");
     }
 

@@ -1,17 +1,12 @@
 package io.leasefs.metadata.raft.consensus;
 
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.annotations.VisibleForTesting;
-
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.BallotBox;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
-import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.annotations.VisibleForTesting;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
@@ -22,7 +17,6 @@ import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.protocol.Memberships;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
@@ -33,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -43,7 +38,6 @@ final class RaftMember implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(RaftMember.class);
     private static final String GROUP_ID = "metadata";
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
-    
 
     private final MemberContext context;
     private final StoredState state;
@@ -55,8 +49,8 @@ final class RaftMember implements AutoCloseable {
     private final AdmissionControl admissionControl;
     private final StateMachineBridge bridge;
     private final MemberNode node;
-private final LeadershipMonitor leadershipMonitor;
-private final SlowLinkDetector slowLinkDetector;
+    private final LeadershipMonitor leadershipMonitor;
+    private final SlowLinkDetector slowLinkDetector;
     private final LogManager logManager;
     private final GroupAdministrator administrator;
     private final ScheduledExecutorService maintenanceThread;
@@ -98,8 +92,9 @@ private final SlowLinkDetector slowLinkDetector;
         commitIndex = node::getCommitIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         slowLinkDetector = new SlowLinkDetector(context.address(), transport);
-leadershipMonitor = new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator, slowLinkDetector);
-membership = readLoggedMembership();
+        leadershipMonitor =
+                new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator, slowLinkDetector);
+        membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
         gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
         state.getTermFile()
@@ -131,15 +126,18 @@ membership = readLoggedMembership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         leadershipMonitor.start(() -> membership.getAddressesList());
-}
+    }
 
     MemberNode getNode() {
         return node;
     }
 
-    @VisibleForTesting long getMaintenanceRoundCount() { return roundCount.get(); }
+    @VisibleForTesting
+    long getMaintenanceRoundCount() {
+        return roundCount.get();
+    }
 
-VoteGate getGate() {
+    VoteGate getGate() {
         return gate;
     }
 
@@ -160,16 +158,18 @@ VoteGate getGate() {
     }
 
     /** Reports the last entry in memory, because it may still commit. */
-ProbeResponse answerProbe() {
+    ProbeResponse answerProbe() {
         return gate.createResponse(state.getTerm(), getLastPosition(false))
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
                 .build();
     }
 
-    CompletableFuture<Long> measureRoundTrip(String excludedAddress) { return slowLinkDetector.measureRoundTrip(membership.getAddressesList(), excludedAddress); }
+    CompletableFuture<Long> measureRoundTrip(String excludedAddress) {
+        return slowLinkDetector.measureRoundTrip(membership.getAddressesList(), excludedAddress);
+    }
 
-GroupAdministrator getAdministrator() {
+    GroupAdministrator getAdministrator() {
         return administrator;
     }
 
@@ -289,7 +289,7 @@ GroupAdministrator getAdministrator() {
     @Override
     public void close() {
         leadershipMonitor.close();
-maintenanceThread.close();
+        maintenanceThread.close();
         bridge.forbidLeadership();
         var shutdown = new CompletableFuture<Status>();
         node.shutdown(shutdown::complete);

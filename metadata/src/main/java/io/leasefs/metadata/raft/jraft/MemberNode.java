@@ -1,14 +1,10 @@
 package io.leasefs.metadata.raft.jraft;
 
-import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import com.alipay.sofa.jraft.storage.LogManager;
-import com.alipay.sofa.jraft.core.BallotBox;
-import com.alipay.sofa.jraft.util.Utils;
-
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -19,45 +15,58 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
-import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.Message;
 import org.jspecify.annotations.Nullable;
 
 /** JRaft's node, with corrections to its behavior during a membership change and an image download. */
 public final class MemberNode extends NodeImpl {
-private final RaftMetaStorage termStorage;
+    private final RaftMetaStorage termStorage;
 
-public MemberNode(String groupId, PeerId peerId, RaftMetaStorage termStorage) { super(groupId, peerId); this.termStorage = termStorage; }
+    public MemberNode(String groupId, PeerId peerId, RaftMetaStorage termStorage) {
+        super(groupId, peerId);
+        this.termStorage = termStorage;
+    }
 
-/** JRaft exposes neither the term of the last entry in memory nor a follower's membership. */
-public LogManager getLogManager() { return (LogManager) RaftInternals.LOG_MANAGER.get(this); }
+    /** JRaft exposes neither the term of the last entry in memory nor a follower's membership. */
+    public LogManager getLogManager() {
+        return (LogManager) RaftInternals.LOG_MANAGER.get(this);
+    }
 
-/** Unlike {@link #getLastCommittedIndex} it avoids the node's lock, which is held across syncs. */
-public long getCommitIndex() { return getBallotBox().getLastCommittedIndex(); }
+    /** Unlike {@link #getLastCommittedIndex} it avoids the node's lock, which is held across syncs. */
+    public long getCommitIndex() {
+        return getBallotBox().getLastCommittedIndex();
+    }
 
-/** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
-public long getLastContactMillis() { return (long) RaftInternals.LAST_LEADER_TIMESTAMP.getVolatile(this); }
+    /** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
+    public long getLastContactMillis() {
+        return (long) RaftInternals.LAST_LEADER_TIMESTAMP.getVolatile(this);
+    }
 
-/** Makes a follower forget its leader and start a pre-vote, unless it has had a contact since {@code contactMillis}. */
-public void startPreVote(long contactMillis) {
-writeLock.lock();
-if (getNodeState() != State.STATE_FOLLOWER || getLastContactMillis() != contactMillis) {
-writeLock.unlock();
-return;
-}
-RaftInternals.setLeader(this, PeerId.emptyPeer());
-RaftInternals.startPreVoteAndUnlock(this);
-}
+    /** Makes a follower forget its leader and start a pre-vote, unless it has had a contact since {@code contactMillis}. */
+    public void startPreVote(long contactMillis) {
+        writeLock.lock();
+        if (getNodeState() != State.STATE_FOLLOWER || getLastContactMillis() != contactMillis) {
+            writeLock.unlock();
+            return;
+        }
+        RaftInternals.setLeader(this, PeerId.emptyPeer());
+        RaftInternals.startPreVoteAndUnlock(this);
+    }
 
-private BallotBox getBallotBox() { return (BallotBox) RaftInternals.BALLOT_BOX.get(this); }
+    private BallotBox getBallotBox() {
+        return (BallotBox) RaftInternals.BALLOT_BOX.get(this);
+    }
 
     @Override
     public boolean init(NodeOptions options) {
         if (!super.init(options)) {
             return false;
         }
-        
+
         writeLock.lock();
         try {
             if (!isLeader(false)) {
@@ -85,7 +94,7 @@ private BallotBox getBallotBox() { return (BallotBox) RaftInternals.BALLOT_BOX.g
                         && getLeaderId() == null
                         && request.getTerm() == termStorage.getTerm()) {
                     RaftInternals.setLeader(this, requireNonNull(PeerId.parsePeer(request.getServerId())));
-RaftInternals.LAST_LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs());
+                    RaftInternals.LAST_LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs());
                 }
             } finally {
                 writeLock.unlock();

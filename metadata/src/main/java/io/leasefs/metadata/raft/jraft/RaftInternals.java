@@ -28,7 +28,8 @@ final class RaftInternals {
     static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox", BallotBox.class);
     static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex", long.class);
     static final VarHandle COPIER_FUTURE = findField(LocalSnapshotCopier.class, "future", Future.class);
-    private static final Method RESET_LEADER_ID = findMethod(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+    private static final Method RESET_LEADER_ID =
+            findMethod(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
     private static final Method PRE_VOTE = findMethod(NodeImpl.class, "preVote");
     private static final Method START_COPY = findMethod(LocalSnapshotCopier.class, "startCopy");
 
@@ -75,6 +76,7 @@ final class RaftInternals {
     }
 
     private static LinkageError createVersionError(Class<?> owner, String name, Throwable cause) {
-        return new LinkageError("JRaft %s is required: %s.%s is missing".formatted(SUPPORTED_VERSION, owner.getName(), name), cause);
+        return new LinkageError(
+                "JRaft %s is required: %s.%s is missing".formatted(SUPPORTED_VERSION, owner.getName(), name), cause);
     }
 }

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.raft.transport;
 
-import java.time.Duration;
-
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
@@ -14,6 +12,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.MemberMessage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -38,9 +37,9 @@ public final class PeerChannel {
     private CompletableFuture<?> awaitedAppend = CompletableFuture.completedFuture(null);
     private long awaitedAppendTerm;
     private volatile int logFormatVersion;
-private volatile long appendResumeNanos = System.nanoTime();
-private volatile long lastRoundTripNanos;
-private volatile long roundTripNanos;
+    private volatile long appendResumeNanos = System.nanoTime();
+    private volatile long lastRoundTripNanos;
+    private volatile long roundTripNanos;
 
     public PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
         this.restartTracker = restartTracker;
@@ -67,12 +66,16 @@ private volatile long roundTripNanos;
     }
 
     /** Returns the shorter round trip of the last two heartbeats, so that one pause does not count. */
-public long getRoundTripNanos() { return roundTripNanos; }
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
 
-/** Fails the heartbeats and appends of the next {@code duration}, also those that are queued now. */
-public void suspendAppends(Duration duration) { appendResumeNanos = System.nanoTime() + duration.toNanos(); }
+    /** Fails the heartbeats and appends of the next {@code duration}, also those that are queued now. */
+    public void suspendAppends(Duration duration) {
+        appendResumeNanos = System.nanoTime() + duration.toNanos();
+    }
 
-public void closeChannel() {
+    public void closeChannel() {
         channel.shutdownNow();
     }
 
@@ -94,19 +97,21 @@ public void closeChannel() {
     }
 
     private CompletableFuture<PeerResponse> sendHeartbeat(MemberMessage message) {
-long startNanos = System.nanoTime();
-return startAppend(message, RaftSettings.QUORUM_TIMEOUT_MILLIS).whenComplete((_, failure) -> {
-long elapsedNanos = failure == null ? System.nanoTime() - startNanos : 0;
-roundTripNanos = Math.min(lastRoundTripNanos, elapsedNanos);
-lastRoundTripNanos = elapsedNanos;
-});
-}
+        long startNanos = System.nanoTime();
+        return startAppend(message, RaftSettings.QUORUM_TIMEOUT_MILLIS).whenComplete((_, failure) -> {
+            long elapsedNanos = failure == null ? System.nanoTime() - startNanos : 0;
+            roundTripNanos = Math.min(lastRoundTripNanos, elapsedNanos);
+            lastRoundTripNanos = elapsedNanos;
+        });
+    }
 
-private CompletableFuture<PeerResponse> startAppend(MemberMessage message, long timeoutMillis) {
-return System.nanoTime() - appendResumeNanos < 0 ? CompletableFuture.failedFuture(new IOException("this leader is giving way")) : startCall(message, timeoutMillis);
-}
+    private CompletableFuture<PeerResponse> startAppend(MemberMessage message, long timeoutMillis) {
+        return System.nanoTime() - appendResumeNanos < 0
+                ? CompletableFuture.failedFuture(new IOException("this leader is giving way"))
+                : startCall(message, timeoutMillis);
+    }
 
-private static CompletableFuture<PeerResponse> limitCalls(
+    private static CompletableFuture<PeerResponse> limitCalls(
             Semaphore permits, Supplier<CompletableFuture<PeerResponse>> call) {
         if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(new IOException("too many outstanding requests"));

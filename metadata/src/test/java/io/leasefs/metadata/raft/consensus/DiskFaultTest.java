@@ -1,7 +1,5 @@
 package io.leasefs.metadata.raft.consensus;
 
-import java.util.concurrent.CompletableFuture;
-
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -198,35 +197,39 @@ class DiskFaultTest {
         }
     }
 
+    @Test
+    void leaderWhoseSyncsHangHandsOverAndLaterCatchesUp() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(5);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            var release = new CompletableFuture<Boolean>();
+            leader.nextSync.set(new StorageDevice() {
+                @Override
+                public void syncLogSegment(FileChannel channel) throws IOException {
+                    release.join();
+                    channel.force(false);
+                }
+            });
+            try {
+                group.commitEntries(1);
+                waitUntil("another member leads", () -> !group.waitForLeader().equals(leader));
+                group.commitEntries(5);
+            } finally {
+                release.complete(true);
+            }
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
 
-@Test
-void leaderWhoseSyncsHangHandsOverAndLaterCatchesUp() throws IOException {
-try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-group.commitEntries(5);
-group.assertAcknowledgedEntriesEverywhere();
-TestMember leader = group.waitForLeader();
-var release = new CompletableFuture<Boolean>();
-leader.nextSync.set(new StorageDevice() {
-@Override
-public void syncLogSegment(FileChannel channel) throws IOException { release.join(); channel.force(false); }
-});
-try {
-group.commitEntries(1);
-waitUntil("another member leads", () -> !group.waitForLeader().equals(leader));
-group.commitEntries(5);
-} finally { release.complete(true); }
-group.assertAcknowledgedEntriesEverywhere();
-}
-}
+    @Test
+    void noElectionCheckNoticesMajorityThatCanElect() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.waitForLeader().stop();
 
-@Test
-void noElectionCheckNoticesMajorityThatCanElect() throws IOException {
-try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-group.commitEntries(1);
-group.assertAcknowledgedEntriesEverywhere();
-group.waitForLeader().stop();
-
-assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
-}
-}
+            assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+        }
+    }
 }

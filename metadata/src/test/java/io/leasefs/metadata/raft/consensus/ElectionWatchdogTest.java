@@ -14,7 +14,8 @@ class ElectionWatchdogTest {
     private long term = 1;
     private long contactMillis;
     private long nowMillis;
-    private final ElectionWatchdog watchdog = new ElectionWatchdog(lastContactMillis -> attemptDelaysMillis.add(nowMillis - lastContactMillis));
+    private final ElectionWatchdog watchdog =
+            new ElectionWatchdog(lastContactMillis -> attemptDelaysMillis.add(nowMillis - lastContactMillis));
 
     @BeforeEach
     void receivePunctualHeartbeats() {

@@ -124,20 +124,20 @@ class ReplicationTest {
         }
     }
 
+    @Test
+    void leaderWithSlowLinkGivesWay() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
 
-@Test
-void leaderWithSlowLinkGivesWay() throws IOException {
-try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-group.commitEntries(3);
-group.assertAcknowledgedEntriesEverywhere();
-TestMember leader = group.waitForLeader();
+            // Entries arrive in time, so no follower sees a silence.
+            leader.responseDelayMillis = 100;
+            group.commitEntriesUntil(
+                    "another member leads", () -> !group.waitForLeader().equals(leader));
 
-// Entries arrive in time, so no follower sees a silence.
-leader.responseDelayMillis = 100;
-group.commitEntriesUntil("another member leads", () -> !group.waitForLeader().equals(leader));
-
-leader.responseDelayMillis = 0;
-group.assertAcknowledgedEntriesEverywhere();
-}
-}
+            leader.responseDelayMillis = 0;
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
 }

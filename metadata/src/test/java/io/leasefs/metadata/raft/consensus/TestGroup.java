@@ -1,10 +1,8 @@
 package io.leasefs.metadata.raft.consensus;
 
-import java.util.Map;
-import com.google.common.collect.Maps;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.leasefs.metadata.raft.LogLimits;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,10 +28,10 @@ public final class TestGroup implements AutoCloseable {
     static final LogLimits NO_IMAGES = LogLimits.fromImageThreshold(1 << 30);
     static final LogLimits FREQUENT_IMAGES = LogLimits.fromImageThreshold(16 << 10);
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
-private static final int ELECTION_ATTEMPT_COUNT = 10;
+    private static final int ELECTION_ATTEMPT_COUNT = 10;
 
-/** The attempts together outlast the grace period of the vote gate. */
-private static final int ROUNDS_PER_ATTEMPT = 3;
+    /** The attempts together outlast the grace period of the vote gate. */
+    private static final int ROUNDS_PER_ATTEMPT = 3;
 
     final LogLimits limits;
     final List<TestMember> members = new CopyOnWriteArrayList<>();
@@ -172,18 +171,21 @@ private static final int ROUNDS_PER_ATTEMPT = 3;
         assertThat(entries.stream().filter(acknowledged::contains).toList()).isEqualTo(acknowledgedEntries);
     }
 
-/** Makes each running member stand repeatedly. It counts their probe rounds, so a starved machine proves as much. */
-void assertNoElection() {
-List<TestMember> runningMembers = members.stream().filter(TestMember::isRunning).toList();
-for (int attempt = 0; attempt < ELECTION_ATTEMPT_COUNT; attempt++) {
-runningMembers.forEach(TestMember::startPreVote);
-Map<TestMember, Long> endRounds = Maps.toMap(runningMembers, member -> member.getMaintenanceRoundCount() + ROUNDS_PER_ATTEMPT);
-waitUntil("each member finishes its probe rounds", () -> {
-assertThat(members).as("leaders").noneMatch(TestMember::isLeader);
-return runningMembers.stream().allMatch(member -> member.getMaintenanceRoundCount() >= endRounds.get(member));
-});
-}
-}
+    /** Makes each running member stand repeatedly. It counts their probe rounds, so a starved machine proves as much. */
+    void assertNoElection() {
+        List<TestMember> runningMembers =
+                members.stream().filter(TestMember::isRunning).toList();
+        for (int attempt = 0; attempt < ELECTION_ATTEMPT_COUNT; attempt++) {
+            runningMembers.forEach(TestMember::startPreVote);
+            Map<TestMember, Long> endRounds =
+                    Maps.toMap(runningMembers, member -> member.getMaintenanceRoundCount() + ROUNDS_PER_ATTEMPT);
+            waitUntil("each member finishes its probe rounds", () -> {
+                assertThat(members).as("leaders").noneMatch(TestMember::isLeader);
+                return runningMembers.stream()
+                        .allMatch(member -> member.getMaintenanceRoundCount() >= endRounds.get(member));
+            });
+        }
+    }
 
     @Override
     public void close() {

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.raft.consensus;
 
-import io.leasefs.metadata.raft.jraft.MemberNode;
-
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +14,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.StorageDevice;
+import io.leasefs.metadata.raft.jraft.MemberNode;
 import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.metadata.raft.storage.ImageStore;
 import io.leasefs.metadata.raft.transport.MemberMessages;
@@ -67,9 +66,9 @@ final class TestMember implements StorageDevice {
     volatile boolean isOldRelease;
 
     /** Delays each response to a request of this member, as a slow link does. */
-volatile long responseDelayMillis;
+    volatile long responseDelayMillis;
 
-volatile long usableBytes = Long.MAX_VALUE;
+    volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
 
@@ -218,12 +217,17 @@ volatile long usableBytes = Long.MAX_VALUE;
         return response;
     }
 
-    long getMaintenanceRoundCount() { return log.getMember().getMaintenanceRoundCount(); }
+    long getMaintenanceRoundCount() {
+        return log.getMember().getMaintenanceRoundCount();
+    }
 
-/** Does what an election timeout does. */
-void startPreVote() { MemberNode node = log.getMember().getNode(); node.startPreVote(node.getLastContactMillis()); }
+    /** Does what an election timeout does. */
+    void startPreVote() {
+        MemberNode node = log.getMember().getNode();
+        node.startPreVote(node.getLastContactMillis());
+    }
 
-void overrideVoteGate() {
+    void overrideVoteGate() {
         CompletableFuture.runAsync(log::overrideVoteGate, getLoop()).join();
     }
 
@@ -276,9 +280,11 @@ void overrideVoteGate() {
         @Override
         public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
             if (responseDelayMillis > 0) {
-options = options.withExecutor(CompletableFuture.delayedExecutor(responseDelayMillis, TimeUnit.MILLISECONDS));
-}
-ClientCall<Q, R> call = channel.newCall( method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
+                options = options.withExecutor(
+                        CompletableFuture.delayedExecutor(responseDelayMillis, TimeUnit.MILLISECONDS));
+            }
+            ClientCall<Q, R> call = channel.newCall(
+                    method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
             return new SimpleForwardingClientCall<>(call) {
                 private volatile Message request;
 

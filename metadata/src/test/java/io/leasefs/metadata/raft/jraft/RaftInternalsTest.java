@@ -9,8 +9,13 @@ import org.junit.jupiter.api.Test;
 class RaftInternalsTest {
     @Test
     void libraryHasSupportedVersionAndEveryPrivateMember() throws IllegalAccessException {
-        assertThat(Node.class.getProtectionDomain().getCodeSource().getLocation().getPath())
-                .as("Compare the classes of metadata.raft.jraft with the new source of JRaft, then raise SUPPORTED_VERSION")
+        assertThat(Node.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .getPath())
+                .as(
+                        "Compare the classes of metadata.raft.jraft with the new source of JRaft, then raise SUPPORTED_VERSION")
                 .endsWith("/jraft-core-" + RaftInternals.SUPPORTED_VERSION + ".jar");
         MethodHandles.lookup().ensureInitialized(RaftInternals.class);
     }

@@ -1,0 +1,159 @@
+package io.leasefs.simulator.scenario;
+
+import static io.leasefs.simulator.scenario.Messages.COPY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.Maintenance;
+import io.leasefs.protocol.wire.MaintenanceStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MaintenanceTest extends ScenarioFixture {
+    private static final long DEAD_SECONDS = SETTINGS.deadServerTimeout().toSeconds();
+
+    @BeforeEach
+    void startThreeDomains() {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 9).withLayout(1, 3));
+    }
+
+    @Test
+    void restartsEachDomainWithoutStalledFlushOrCopy() throws IOException {
+        writeFile("/closed", 10 * CHUNK_BYTES);
+        List<Recording> recordings = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            recordings.add(createRecording("/feed-" + index));
+            recordings.getLast().flushBytes(100);
+        }
+        runForSeconds(2);
+        for (String domain : List.of("rack-1", "rack-2", "rack-3")) {
+            startMaintenance(domain, 600);
+            for (int second = 0; !getMaintenance().getObstacle().isEmpty(); second++) {
+                assertThat(second).isLessThan(20);
+                flushForSeconds(recordings, 1);
+            }
+            // A paused server would stall any writer that still used it.
+            listServers(domain).forEach(SimulatedNode::pauseProcess);
+            flushForSeconds(recordings, DEAD_SECONDS + 5);
+            assertThat(client.readFile("/closed")).hasSize(10 * CHUNK_BYTES);
+            assertThat(countServers(ChunkServerStatus.State.SILENT)).isEqualTo(3);
+            listServers(domain).forEach(SimulatedNode::restartProcess);
+            flushForSeconds(recordings, 5);
+            assertThat(countServers(ChunkServerStatus.State.LIVE)).isEqualTo(9);
+            endMaintenance();
+        }
+        assertThat(getStorage().getIssuedCopyCount()).isZero();
+        assertThat(getLeaderStatus().getAlertsList()).isEmpty();
+    }
+
+    @Test
+    void waitsOnlyForChunkWithoutReplicaInAnotherDomain() throws IOException {
+        List<SimulatedChunkServer> holders =
+                cluster.listSealedReplicaHolders(writeFile(PATH, 1000).getChunkId(0));
+        MessageRule lostCopies = network.dropMessages(COPY);
+        holders.get(1).replaceDisks(holders.get(1).getDisks());
+        holders.get(1).startProcess();
+        runForSeconds(5);
+        assertThat(getStorage().getUnderReplicatedChunkCount()).isOne();
+
+        startMaintenance(holders.getFirst().getFailureDomain(), 600);
+        runForSeconds(15);
+        assertThat(getMaintenance().getObstacle()).isEmpty();
+
+        holders.getLast().crashProcess();
+        runForSeconds(8);
+        assertThat(getMaintenance().getObstacle()).startsWith("1 chunks have no replica");
+        holders.getLast().restartProcess();
+        runForSeconds(10);
+        assertThat(getMaintenance().getObstacle()).isEmpty();
+        lostCopies.removeRule();
+        endMaintenance();
+    }
+
+    @Test
+    void survivesRestartOfMetadataServersAndThenExpires() throws IOException {
+        writeFile(PATH, 10 * CHUNK_BYTES);
+        cluster.getLogGroup().setImageInterval(1);
+        startMaintenance("rack-1", 60);
+        listServers("rack-1").getFirst().crashProcess();
+        runForSeconds(5);
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+
+        runForSeconds(55);
+        assertThat(getMaintenance().getMaintenance().getFailureDomain()).isEqualTo("rack-1");
+        assertThat(countServers(ChunkServerStatus.State.DEAD)).isZero();
+
+        runForSeconds(15 + DEAD_SECONDS);
+        assertThat(getStorage().hasMaintenance()).isFalse();
+        assertThat(countServers(ChunkServerStatus.State.DEAD)).isOne();
+        waitForReplication(PATH);
+    }
+
+    @Test
+    void refusesUnknownSecondAndIndispensableDomain() throws IOException {
+        assertThatThrownBy(() -> startMaintenance("rack-9", 600)).hasMessageContaining("no chunk server is registered");
+        assertThatThrownBy(() -> startMaintenance("rack-1", 59)).hasMessageContaining("between 1m and 1d");
+        startMaintenance("rack-1", 600);
+        long maintenanceId = getMaintenance().getMaintenance().getId();
+        startMaintenance("rack-1", 600);
+        assertThat(getMaintenance().getMaintenance().getId()).isEqualTo(maintenanceId);
+        assertThatThrownBy(() -> startMaintenance("rack-2", 600)).hasMessageContaining("rack-1 is in maintenance");
+
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3));
+        assertThatThrownBy(() -> startMaintenance("rack-1", 600)).hasMessageContaining("would leave 2 chunk servers");
+    }
+
+    /** Requires each flush to end within 100 ms of simulated time. */
+    private void flushForSeconds(List<Recording> recordings, long seconds) throws IOException {
+        for (int count = 0; count < 10 * seconds; count++) {
+            List<CompletableFuture<Long>> flushes = recordings.stream()
+                    .map(recording -> recording.startFlush(100))
+                    .toList();
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(flushes).allSatisfy(flush -> assertThat(flush).isCompleted());
+        }
+    }
+
+    private void startMaintenance(String domain, long durationSeconds) throws IOException {
+        runAdminCommand(AdminRequest.newBuilder()
+                .setStartMaintenance(
+                        Maintenance.newBuilder().setFailureDomain(domain).setDurationSeconds(durationSeconds)));
+    }
+
+    private void endMaintenance() throws IOException {
+        runAdminCommand(AdminRequest.newBuilder()
+                .setEndMaintenanceId(getMaintenance().getMaintenance().getId()));
+    }
+
+    private List<SimulatedChunkServer> listServers(String domain) {
+        return cluster.getChunkServers().stream()
+                .filter(server -> server.getFailureDomain().equals(domain))
+                .toList();
+    }
+
+    private long countServers(ChunkServerStatus.State state) throws IOException {
+        return getStorage().getServersList().stream()
+                .filter(server -> server.getState() == state)
+                .count();
+    }
+
+    private MaintenanceStatus getMaintenance() throws IOException {
+        return getStorage().getMaintenance();
+    }
+
+    private StorageStatus getStorage() throws IOException {
+        return getLeaderStatus().getStorage();
+    }
+}
