@@ -1,5 +1,6 @@
 """The reference workload: its load, its faults, and the inventory with which run-machine runs them."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -121,8 +122,8 @@ class Plan:
 
     def create_read_load(self, index: int) -> dict[str, Any]:
         reader_count, server_count = len(self.reader_hosts), len(self.chunk_hosts)
-        read_rate = round(self.read_mib_per_server * server_count / reader_count)
-        export_count = len(range(index, server_count // SERVERS_PER_EXPORT, reader_count)) if read_rate else 0
+        read_rate = math.ceil(self.read_mib_per_server * server_count / reader_count)
+        export_count = len(range(index, server_count // SERVERS_PER_EXPORT, reader_count))
         return self.create_load(
             self.reader_hosts[index],
             f"--feeds 0 --threads 1 --data-size {DATA_SET_MIB}MiB",

@@ -83,6 +83,7 @@ final class FeedsCommand extends BenchmarkCommand {
     Duration checkWorkload() throws IOException {
         createReadLoad();
         startTimeOption.createStartTime();
+        checkArgument(workloadOptions.feedCount != 0 || readerCount > 0, "--feeds must be positive without --readers");
         checkArgument(seriesInterval.isPositive(), "--series-interval must be positive");
         Duration duration = workloadOptions.createWorkload().duration();
         for (Path file : Arrays.asList(timeSeriesFile, waitLogFile)) {
