@@ -11,6 +11,9 @@ SERVERS_PER_EXPORT = 12
 DATA_SET_MIB = 512
 LOAD_LAUNCH_SECONDS = 10
 WARM_UP_SECONDS = 20
+CHUNK_KIB = 64 << 10
+# With these a chunk server needs about 160 MiB, and little time for compilation.
+CROWDED_JAVA_OPTIONS = "-XX:-UseZGC -XX:+UseSerialGC -Xms32m -Xmn8m -Xmx256m -XX:TieredStopAtLevel=1"
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,8 @@ class Scenario:
 
 SCENARIOS = {
     "none": Scenario(),
-    "leader-paused": Scenario("pause", "leader"),
+    "leader-killed": Scenario("kill", "leader", fault_seconds=10),
+    "leader-paused": Scenario("pause", "leader", fault_seconds=20),
     "server-killed": Scenario("kill"),
     "server-paused": Scenario("pause"),
     "server-cut-off": Scenario("cut-off"),
@@ -52,10 +56,15 @@ SCENARIOS = {
 @dataclass(frozen=True)
 class Plan:
     metadata_hosts: list[str]
-    # One chunk server each. They are assigned to the failure domains in turn.
+    # They are assigned to the failure domains in turn.
     chunk_hosts: list[str]
     generator_hosts: list[str]
     reader_hosts: list[str]
+    # The host on which clients record a history of their own operations, and check it.
+    checker_host: str | None
+    servers_per_host: int
+    # Multiplies the bit rates and the chunk size, so that chunks fill as often as at full size.
+    rate_scale: float
     domain_count: int
     scenario_names: list[str]
     writes_per_flush: int
@@ -79,7 +88,7 @@ class Plan:
         return self.generator_hosts + self.reader_hosts
 
     def get_feed_count(self) -> int:
-        return round(self.feeds_per_server * len(self.chunk_hosts))
+        return round(self.feeds_per_server * self.servers_per_host * len(self.chunk_hosts))
 
     def estimate_stored_bytes(self) -> float:
         feed_bytes = FEED_BYTES_PER_SECOND * (WARM_UP_SECONDS + self.get_duration_seconds()) + (32 << 20)
@@ -116,12 +125,13 @@ class Plan:
         return self.create_load(
             self.generator_hosts[index],
             f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads 2 --time-series feeds.csv",
+            f"--rate-scale {self.rate_scale}",
             f"--generators {len(self.generator_hosts)} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
             *(f"--roll-over {period['start_seconds']}s" for period in roll_over_periods),
         )
 
     def create_read_load(self, index: int) -> dict[str, Any]:
-        reader_count, server_count = len(self.reader_hosts), len(self.chunk_hosts)
+        reader_count, server_count = len(self.reader_hosts), self.servers_per_host * len(self.chunk_hosts)
         read_rate = math.ceil(self.read_mib_per_server * server_count / reader_count)
         export_count = len(range(index, server_count // SERVERS_PER_EXPORT, reader_count))
         return self.create_load(
@@ -129,6 +139,16 @@ class Plan:
             f"--feeds 0 --threads 1 --data-size {DATA_SET_MIB}MiB",
             f"--readers {read_rate} --read-rate {read_rate} --exports {export_count}",
         )
+
+    def create_history_load(self, host: str) -> dict[str, Any]:
+        options = "--config $LEASEFS_CONFIG --history history.jsonl"
+        duration_seconds = WARM_UP_SECONDS + self.get_duration_seconds()
+        return {
+            "name": "history",
+            "hosts": [host],
+            "launch_seconds": self.prepare_seconds,
+            "command": f"fault-test load {options} --clients 2 --duration {duration_seconds}s && fault-test verify {options}",
+        }
 
     def create_load(self, host: str, *options: str) -> dict[str, Any]:
         return {
@@ -147,22 +167,25 @@ class Plan:
             "base_port": 7400,
             "metadata_hosts": self.metadata_hosts,
             "domains": {
-                f"rack-{index + 1}": dict.fromkeys(self.chunk_hosts[index :: self.domain_count], 1)
+                f"rack-{index + 1}": dict.fromkeys(self.chunk_hosts[index :: self.domain_count], self.servers_per_host)
                 for index in range(self.domain_count)
             },
             "status_host": "",
             "settings": {
                 "metadata": {
                     "credentials.directory": f"{credentials}/metadata-server",
+                    "chunk.size": f"{round(CHUNK_KIB * self.rate_scale)}KiB",
                     "dead.server.timeout": "30s",
                     "partition.hold.timeout": "30s",
                 },
                 "chunk": {"credentials.directory": f"{credentials}/chunk-server"},
                 "client": {"tls.ca.file": f"{credentials}/ca.crt", "token.file": f"{credentials}/root.token"},
             },
+            "java_options": {"chunk": CROWDED_JAVA_OPTIONS} if self.servers_per_host > 1 else {},
             "loads": [
                 *map(self.create_feed_load, range(len(self.generator_hosts))),
                 *map(self.create_read_load, range(len(self.reader_hosts))),
+                *([self.create_history_load(self.checker_host)] if self.checker_host else []),
             ],
             "faults": [fault for fault in self.list_faults() if fault["action"] not in skipped_actions],
             "disk_model": disk_model and str(disk_model),

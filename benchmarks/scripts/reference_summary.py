@@ -38,7 +38,7 @@ def get_percentile(sorted_values: list[float], fraction: float) -> float:
 
 
 def print_summary(plan: Plan, directories: list[Path]) -> bool:
-    """Returns whether every generator passed, and no server exited by itself."""
+    """Returns whether every generator and the history passed, and no server exited by itself."""
     waits = read_waits(directories)
     injected_names = {record["name"] for record in read_records(directories, "faults.jsonl")}
     skipped_names = {fault["name"] for fault in plan.list_faults()} - injected_names
@@ -59,7 +59,10 @@ def print_summary(plan: Plan, directories: list[Path]) -> bool:
     print(f"chunks per feed: {chunk_count / plan.get_feed_count():.1f}")
     print(f"read back: {sum(report['verified_bytes'] for report in reports)} bytes")
     errors = [error for report in reports for error in report["errors"]]
-    errors += [f"{record['name']} exited" for record in read_records(directories, "exits.jsonl") if record["name"] != "feeds"]
+    exits = [(record["name"], record["status"]) for record in read_records(directories, "exits.jsonl")]
+    errors += [f"{name} exited with {status}" for name, status in exits if status or name not in ("feeds", "history")]
+    if plan.checker_host and ("history", 0) not in exits:
+        errors.append("the history was not found correct")
     if len(reports) != len(plan.list_load_hosts()):
         errors.append(f"{len(reports)} of {len(plan.list_load_hosts())} generators reported")
     print("\n".join(errors[:10]) or "passed")
