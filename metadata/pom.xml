@@ -8,6 +8,10 @@
   </parent>
   <artifactId>leasefs-metadata</artifactId>
 
+  <properties>
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.leasefs</groupId>
