@@ -30,6 +30,7 @@ public final class BenchmarkMain {
             synopsisSubcommandLabel = "NAME",
             subcommands = {
                 FeedsCommand.class,
+                RecordingCommand.class,
                 StreamsCommand.class,
                 FilesCommand.class,
                 NamespaceCommand.class,

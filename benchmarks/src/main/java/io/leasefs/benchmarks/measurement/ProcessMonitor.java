@@ -59,7 +59,7 @@ public final class ProcessMonitor {
     }
 
     /** Returns 0 if the process has exited, or the system has no /proc. */
-    private static long readResidentBytes(long pid) {
+    public static long readResidentBytes(long pid) {
         try {
             return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
                     .filter(line -> line.startsWith("VmRSS:"))

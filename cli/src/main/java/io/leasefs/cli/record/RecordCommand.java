@@ -1,13 +1,17 @@
 package io.leasefs.cli.record;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.cli.common.Subcommand;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseHeldException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -15,6 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,21 +29,36 @@ import picocli.CommandLine.Parameters;
         name = "record",
         description = {
             "Record stdin, and print the acknowledged length after each flush.",
-            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS, fragmented MP4 or Matroska."
+            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS, fragmented MP4 or Matroska. A second signal exits at once.",
+            "With --segment-time or --spool-directory, the input passes through a spool on local disk, which carries the recording through an outage and through a restart."
         })
-public final class RecordCommand extends ClientCommand {
-    private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);
+public final class RecordCommand extends Subcommand {
+    private static final long DEFAULT_SPOOL_BYTES = 4L << 30;
+    private static final long MIN_SPOOL_BYTES = 1 << 20;
 
-    @Parameters(paramLabel = "PATH", description = "The new file. Missing parent directories are created.")
+    /** The spool holds the rest of a backlog. Without one, the configured buffer is all that bridges a stall. */
+    private static final long SPOOLED_STREAM_BUFFER_BYTES = 2 << 20;
+
+    /** The lease outlasts an outage of the whole cluster, so waiting keeps the recording in its file. */
+    private static final Duration SPOOLED_TIMEOUT = Duration.ofMinutes(10);
+
+    @Parameters(
+            paramLabel = "PATH",
+            description = "The new file, or with --segment-time a strftime pattern in UTC, such as"
+                    + " /gate/%%F/%%H%%M.ts. Missing parent directories are created.")
     FilePath path;
 
     @Option(names = "--append", description = "Continue an existing, closed file.")
     boolean shouldAppend;
 
+    @Option(names = "--take-over", description = "Fence the recorder that is writing PATH, and continue its recording.")
+    boolean shouldTakeOver;
+
     @Option(
             names = "--flush-interval",
             paramLabel = "TIME",
-            description = "Flush at this interval, up to the last container boundary (default: 1s).")
+            description = "Flush at this interval, up to the last container boundary (default: 1s; with a spool, at"
+                    + " key frames, every 1s to 5s).")
     Optional<Duration> flushInterval = Optional.empty();
 
     @Option(
@@ -47,49 +67,163 @@ public final class RecordCommand extends ClientCommand {
             description = "Flush at each exact multiple of SIZE bytes of input, and never by time.")
     Optional<Long> flushBytes = Optional.empty();
 
+    @Option(
+            names = "--segment-time",
+            paramLabel = "TIME",
+            description = "Start a new file at the first key frame after each multiple of TIME on the UTC clock.")
+    Optional<Duration> segmentTime = Optional.empty();
+
+    @Option(
+            names = "--spool-directory",
+            paramLabel = "DIRECTORY",
+            description = "Holds what the cluster has not acknowledged (default with --segment-time: one per feed"
+                    + " below ~/.leasefs/spool).")
+    Optional<Path> spoolDirectory = Optional.empty();
+
+    @Option(
+            names = "--spool-size",
+            paramLabel = "SIZE",
+            description = "Stop reading stdin while the spool holds this much (default: 4GiB).")
+    Optional<Long> spoolBytes = Optional.empty();
+
+    @Option(
+            names = "--drain",
+            description = "Upload what the spool holds, and exit. It reads no input and fences no other recorder.")
+    boolean shouldDrain;
+
     @Override
-    protected void validateOptions() {
-        if (flushInterval.isPresent() && flushBytes.isPresent()) {
-            throw createUsageError("--flush-interval and --flush-bytes are mutually exclusive");
-        }
-        if (flushInterval.filter(Duration::isZero).isPresent() || flushBytes.equals(Optional.of(0L))) {
-            throw createUsageError(
-                    (flushBytes.isPresent() ? "--flush-bytes" : "--flush-interval") + " must be positive");
+    protected void runCommand() throws IOException {
+        validateOptions();
+        if (isSpooled()) {
+            FileNames names = parseFileNames();
+            recordWithSpool(loadClientConfig(), names);
+        } else {
+            try (LeaseFsClient client = LeaseFsClient.connect(loadClientConfig())) {
+                recordDirectly(client);
+            }
         }
     }
 
-    @Override
-    protected void runWithClient(LeaseFsClient client) throws IOException {
-        // Closing a channel ends a blocked read without dropping bytes, which System.in cannot do.
-        FileChannel stdin = new FileInputStream(FileDescriptor.in).getChannel();
-        var recorder = new Recorder(stdin, stdout);
-        Thread commandThread = Thread.currentThread();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            System.err.println("leasefs: received a termination signal; closing " + path);
-            recorder.closeInput();
-            // That thread halts the JVM with the command's exit status.
-            Uninterruptibles.joinUninterruptibly(commandThread);
-        }));
+    private boolean isSpooled() {
+        return segmentTime.isPresent() || spoolDirectory.isPresent();
+    }
+
+    private void validateOptions() {
+        checkUsage(
+                flushInterval.isEmpty() || flushBytes.isEmpty(),
+                "--flush-interval and --flush-bytes are mutually exclusive");
+        checkUsage(flushInterval.filter(Duration::isZero).isEmpty(), "--flush-interval must be positive");
+        checkUsage(!flushBytes.equals(Optional.of(0L)), "--flush-bytes must be positive");
+        checkUsage(
+                !isSpooled() || (flushBytes.isEmpty() && !shouldAppend),
+                "--flush-bytes and --append cannot be combined with --segment-time or --spool-directory");
+        checkUsage(
+                isSpooled() || (spoolBytes.isEmpty() && !shouldDrain),
+                "--spool-size and --drain need --segment-time or --spool-directory");
+        checkUsage(spoolBytes.orElse(MIN_SPOOL_BYTES) >= MIN_SPOOL_BYTES, "--spool-size must be at least 1MiB");
+        checkUsage(!(shouldDrain && shouldTakeOver), "--drain and --take-over are mutually exclusive");
+    }
+
+    private void checkUsage(boolean isValid, String message) {
+        if (!isValid) {
+            throw createUsageError(message);
+        }
+    }
+
+    private FileNames parseFileNames() {
+        try {
+            return segmentTime
+                    .map(time -> FileNames.createSeries(path.toString(), time))
+                    .orElseGet(() -> new FileNames(path.toString(), 0));
+        } catch (IllegalArgumentException error) {
+            throw createUsageError(String.valueOf(error.getMessage()));
+        }
+    }
+
+    private void recordDirectly(LeaseFsClient client) throws IOException {
+        var recorder = new Recorder(openStdin(), stdout);
+        TerminationSignals.installHandlers(path.toString(), recorder::closeInput);
         LeaseFsOutputStream output = openOutput(client);
         // Keeps the leader off the first flush's path too. If this fails, so does that flush.
         output.reserveChunksAsync();
+        var feed = new FeedMembership(client, path.toString(), output.getFileId());
+        if (!isStdinRegularFile()) {
+            feed.joinFeed();
+        }
         if (flushBytes.isPresent()) {
             recorder.recordBySize(output, flushBytes.get());
         } else {
             recorder.recordByTime(
-                    output, flushInterval.orElse(DEFAULT_FLUSH_INTERVAL), Files.isRegularFile(Path.of("/dev/stdin")));
+                    output, flushInterval.orElse(FlushSchedule.DEFAULT_INTERVAL), isStdinRegularFile(), feed);
         }
     }
 
     private LeaseFsOutputStream openOutput(LeaseFsClient client) throws IOException {
         try {
-            return shouldAppend
-                    ? client.appendFile(path.toString())
-                    : client.createFile(path.toString(), CreateOptions.DEFAULT.withCreateParents(true));
+            if ((shouldTakeOver && recoverExistingFile(client)) || shouldAppend) {
+                return client.appendFile(path.toString());
+            }
+            return client.createFile(path.toString(), CreateOptions.DEFAULT.withCreateParents(true));
         } catch (AlreadyExistsException error) {
             throw new IOException(error.getMessage() + "; --append continues a file", error);
         } catch (LeaseHeldException error) {
-            throw new IOException(error.getMessage() + "; 'leasefs recover-lease' fences its writer", error);
+            throw new IOException(
+                    error.getMessage() + "; --take-over or 'leasefs recover-lease' fences its writer", error);
         }
+    }
+
+    /** Returns false if there is no file. */
+    private boolean recoverExistingFile(LeaseFsClient client) throws IOException {
+        try {
+            client.recoverLease(path.toString());
+            return true;
+        } catch (NotFoundException _) {
+            return false;
+        }
+    }
+
+    private void recordWithSpool(ClientConfig config, FileNames names) throws IOException {
+        try (SpoolDirectory directory = spoolDirectory.isPresent()
+                        ? SpoolDirectory.openDirectory(spoolDirectory.get())
+                        : SpoolDirectory.openDefaultDirectory(config.clusterId(), path.toString());
+                LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
+                        .withOperationTimeout(SPOOLED_TIMEOUT)
+                        .withFlushTimeout(SPOOLED_TIMEOUT))) {
+            var spool =
+                    new Spool(directory, config.clusterId(), path.toString(), spoolBytes.orElse(DEFAULT_SPOOL_BYTES));
+            var splitter = new StreamSplitter(
+                    spool, names, flushInterval, InstantSource.system(), () -> System.nanoTime() / 1_000_000);
+            if (shouldDrain) {
+                splitter.endInput(false);
+            }
+            var recorder = new SpoolingRecorder(openStdin(), isStdinRegularFile(), spool, splitter);
+            TerminationSignals.installHandlers(path.toString(), recorder::requestStop);
+            // Another recorder may own the feed, so the files of a drain form a feed of their own.
+            String feedName =
+                    shouldDrain ? path + "/drain-" + Long.toHexString(spool.getRecorderId()) : path.toString();
+            var uploader =
+                    new SegmentUploader(spool, new FeedClient(client.getAsyncClient()), feedName, names, length -> {
+                        recorder.recordAcknowledgement();
+                        Recorder.printAcknowledgement(stdout, length);
+                    });
+            recorder.runRecording(() -> {
+                try {
+                    uploader.uploadSegments(
+                            shouldTakeOver ? Mode.TAKE_OVER : Mode.START, names.isSeries() && !shouldDrain);
+                    return true;
+                } catch (LeaseHeldException error) {
+                    throw new IOException(error.getMessage() + "; --take-over fences it", error);
+                }
+            });
+        }
+    }
+
+    /** Closing a channel ends a blocked read without dropping bytes, which System.in cannot do. */
+    private static FileChannel openStdin() {
+        return new FileInputStream(FileDescriptor.in).getChannel();
+    }
+
+    private static boolean isStdinRegularFile() {
+        return Files.isRegularFile(Path.of("/dev/stdin"));
     }
 }

@@ -2,6 +2,7 @@ package io.leasefs.cli.record;
 
 import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput;
+import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.recording.RecordingWriter;
 import java.io.Closeable;
@@ -55,7 +56,8 @@ final class Recorder {
     }
 
     /** @param isRegularFile whether the input is a regular file, whose end cannot result from a producer's failure */
-    void recordByTime(LeaseFsOutputStream output, Duration flushInterval, boolean isRegularFile) throws IOException {
+    void recordByTime(LeaseFsOutputStream output, Duration flushInterval, boolean isRegularFile, FeedMembership feed)
+            throws IOException {
         var writer = new RecordingWriter(output, this::printWhenAcknowledged);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long intervalNanos = flushInterval.toNanos();
@@ -65,6 +67,9 @@ final class Recorder {
             }
         }
         boolean hasProducerFailed = hasInputEnded && !isRegularFile && writer.isTruncated();
+        if (hasProducerFailed) {
+            feed.markInterrupted();
+        }
         closeOutput(output, hasInputEnded && !hasProducerFailed ? writer::closeAtEnd : () -> closeAtBoundary(writer));
         if (hasProducerFailed) {
             throw new IOException("stdin ended inside a packet, fragment or cluster, so the file ends at the last"
@@ -129,11 +134,15 @@ final class Recorder {
     private void printLength(long length) {
         if (length > printedLength) {
             printedLength = length;
-            try {
-                stdout.printLine("%d", length);
-            } catch (IOException _) {
-                // The recording goes on without a reader of its acknowledgements.
-            }
+            printAcknowledgement(stdout, length);
+        }
+    }
+
+    static void printAcknowledgement(StandardOutput stdout, long length) {
+        try {
+            stdout.printLine("%d", length);
+        } catch (IOException _) {
+            // The recording goes on without a reader of its acknowledgements.
         }
     }
 }

@@ -70,6 +70,12 @@ public final class AccessPolicy {
                                         : RECORD,
                                 edit.getCreate().getPath()));
             case APPEND_PATH -> List.of(session, new ToPath(RECORD, edit.getAppendPath()));
+            case FEED ->
+                List.of(
+                        session,
+                        new ToPath(
+                                edit.getFeed().hasDismiss() ? ADMIN : RECORD,
+                                edit.getFeed().getName()));
             case FENCE_UPLOAD ->
                 List.of(
                         session,

@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -105,6 +106,8 @@ public final class Auditor {
         return switch (request.getOperationCase()) {
             case DELETE, RENAME, RESTORE, EMPTY_TRASH, RECOVER_PATH, SET_RETENTION, SET_HOLD, SET_MODIFICATION_TIME ->
                 true;
+            case FEED ->
+                request.getFeed().getDismiss() || request.getFeed().getClaim().getMode() == ClaimFeed.Mode.TAKE_OVER;
             case MAKE_DIRECTORY,
                     CREATE,
                     APPEND_PATH,

@@ -39,6 +39,8 @@ public final class MetadataState {
     private final List<StateListener> listeners = new ArrayList<>(List.of(openFiles));
     private final SessionTable sessions = new SessionTable();
     private final TokenTable tokens = new TokenTable();
+    private final FeedTable feeds = new FeedTable();
+    private final FeedEditor feedEditor;
     private final IdAllocator idAllocator;
     private final Namespace namespace;
     private final FileEditor fileEditor;
@@ -71,6 +73,9 @@ public final class MetadataState {
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
         header.getTokensList().forEach(tokens::loadToken);
+        header.getFeedsList().forEach(feeds::putFeed);
+        feedEditor = new FeedEditor(feeds, namespace, fileEditor);
+        listeners.add(feedEditor);
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
     }
@@ -132,6 +137,7 @@ public final class MetadataState {
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
                 .addAllTokens(tokens.listTokens(""))
+                .addAllFeeds(feeds.getFeeds())
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllHolds(namespace.getHolds().getHolds())
                 .build();
@@ -188,6 +194,10 @@ public final class MetadataState {
         return sessions;
     }
 
+    public FeedTable getFeeds() {
+        return feeds;
+    }
+
     public TokenTable getTokens() {
         return tokens;
     }
@@ -233,6 +243,7 @@ public final class MetadataState {
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
         for (Edit edit : entry.getEditsList()) {
+            feedEditor.startEdit(edit, entry.getTimeMillis());
             try {
                 // A leader of the previous version logs the fields of a later client without knowing them.
                 responses.add(applyEdit(
@@ -243,6 +254,7 @@ public final class MetadataState {
             } catch (LeaseFsException error) {
                 responses.add(createResponse(error));
             }
+            feedEditor.finishEdit();
         }
         return responses;
     }
@@ -315,8 +327,8 @@ public final class MetadataState {
         }
         switch (request.getOperationCase()) {
             case CREATE -> {
-                return createResponse(EditResult.newBuilder()
-                        .setLease(fileEditor.createFile(sessionId, request.getCreate(), timeMillis)));
+                return createResponse(
+                        EditResult.newBuilder().setLease(feedEditor.createFile(sessionId, request.getCreate())));
             }
             case APPEND_PATH -> {
                 return createResponse(EditResult.newBuilder()
@@ -325,6 +337,10 @@ public final class MetadataState {
             case RECOVER_PATH -> {
                 return createResponse(EditResult.newBuilder()
                         .setRecovery(fileEditor.startRecovery(FilePath.parse(request.getRecoverPath()))));
+            }
+            case FEED -> {
+                return createResponse(
+                        EditResult.newBuilder().setFeed(feedEditor.applyEdit(sessionId, request.getFeed())));
             }
             case FENCE_UPLOAD -> {
                 return createResponse(EditResult.newBuilder()

@@ -39,6 +39,7 @@ final class EditValidator {
             case MAKE_DIRECTORY -> List.of(request.getMakeDirectory().getPath());
             case CREATE -> List.of(request.getCreate().getPath());
             case APPEND_PATH -> List.of(request.getAppendPath());
+            case FEED -> List.of(request.getFeed().getName());
             case FENCE_UPLOAD -> List.of(request.getFenceUpload().getUpload().getPath());
             case RESUME_UPLOAD -> List.of(request.getResumeUpload().getUpload().getPath());
             case RENAME ->

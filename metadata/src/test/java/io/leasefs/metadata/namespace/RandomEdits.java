@@ -11,6 +11,7 @@ import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EmptyTrash;
+import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MakeDirectory;
@@ -44,6 +45,9 @@ public final class RandomEdits {
             return driver.createEdit(generateNamespaceRequest());
         }
         FileInode file = files.get(random.nextInt(files.size()));
+        if (random.nextInt(8) == 0) {
+            return driver.createEdit(generateFeedRequest(file));
+        }
         SealChunks seals = generateSeals(file);
         EditRequest.Builder request = EditRequest.newBuilder();
         return switch (random.nextInt(16)) {
@@ -82,6 +86,27 @@ public final class RandomEdits {
                                 .setPipelineId(perturbValue(7))
                                 .addAllMemberStorageIds(List.of(1L, 2L, perturbValue(3))))));
         };
+    }
+
+    private EditRequest.Builder generateFeedRequest(FileInode file) {
+        FeedEdit.Builder edit = FeedEdit.newBuilder().setName(generatePath());
+        long recorderId = random.nextInt(3);
+        switch (random.nextInt(6)) {
+            case 0 -> edit.setJoinFileId(perturbValue(file.id()));
+            case 1 -> edit.setInterruptedFileId(perturbValue(file.id()));
+            case 2 -> edit.setDismiss(true);
+            case 3 -> edit.getClaimBuilder().setModeValue(random.nextInt(5)).setRecorderId(recorderId);
+            default -> {
+                EditRequest.Builder request = driver.createFileRequest(generatePath());
+                request.getCreateBuilder()
+                        .setOverwrite(random.nextBoolean())
+                        .getFeedOwnerBuilder()
+                        .setName(edit.getName())
+                        .setRecorderId(recorderId);
+                return request;
+            }
+        }
+        return EditRequest.newBuilder().setFeed(edit);
     }
 
     private UploadId.Builder generateUploadId(FileInode file) {

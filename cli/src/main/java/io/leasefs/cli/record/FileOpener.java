@@ -1,0 +1,141 @@
+package io.leasefs.cli.record;
+
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedOwner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a feed's files ahead of their time and closes them in the background, so that a roll-over does not wait for
+ * the leader. The cluster deletes a file that closes empty. Confined to one thread.
+ */
+final class FileOpener {
+    record OpenFile(String path, AsyncWriter writer) {}
+
+    private static final long RETRY_DELAY_NANOS = 1_000_000_000;
+
+    /** Random, so that thousands of recorders do not create their files at once. */
+    private final long leadMillis = ThreadLocalRandom.current().nextLong(30_000, 90_000);
+
+    private final FeedClient feeds;
+    private final FeedOwner owner;
+    private final FileNames names;
+    private final List<CompletableFuture<?>> closes = new ArrayList<>();
+    private @Nullable CompletableFuture<OpenFile> nextFile;
+    private long nextFilePeriod;
+    private long nextFileNanoTime;
+
+    FileOpener(FeedClient feeds, FeedOwner owner, FileNames names) {
+        this.feeds = feeds;
+        this.owner = owner;
+        this.names = names;
+    }
+
+    static <T> T waitForResult(CompletableFuture<T> future) throws LeaseFsException {
+        try {
+            return future.join();
+        } catch (CompletionException error) {
+            throw Failures.unwrapError(error);
+        }
+    }
+
+    /** Opens the file that the first input will need. */
+    void openFirstFile() throws IOException {
+        openAhead(names.getPeriod(System.currentTimeMillis()));
+    }
+
+    /** Opens the file that follows one of {@code period}, if its time is near. */
+    void openNextFile(long period) throws IOException {
+        long nowMillis = System.currentTimeMillis();
+        long currentPeriod = names.getPeriod(nowMillis);
+        if (currentPeriod != period) {
+            openAhead(currentPeriod);
+        } else if (names.isSeries() && period + names.segmentMillis() - nowMillis <= leadMillis) {
+            openAhead(period + names.segmentMillis());
+        }
+    }
+
+    OpenFile takeFile(long period) throws IOException {
+        CompletableFuture<OpenFile> file = nextFile;
+        if (file == null || nextFilePeriod != period || file.isCompletedExceptionally()) {
+            return waitForResult(createFile(period, 0));
+        }
+        nextFile = null;
+        return waitForResult(file);
+    }
+
+    void startClose(AsyncWriter writer) {
+        addClose(writer.close());
+    }
+
+    /** Closes the file that was opened ahead, and waits for all closes. */
+    void closeFiles() throws IOException {
+        discardNextFile();
+        for (CompletableFuture<?> close : closes) {
+            waitForResult(close);
+        }
+    }
+
+    /** Gives up all files, because the next claim of the feed revokes their leases. */
+    void abortFiles() {
+        if (nextFile != null) {
+            nextFile.thenAccept(file -> file.writer().abort());
+            nextFile = null;
+        }
+        closes.clear();
+    }
+
+    private void openAhead(long period) throws IOException {
+        if (nextFile != null && nextFile.isCompletedExceptionally()) {
+            LeaseFsException error = Failures.unwrapError(nextFile.exceptionNow());
+            if (error.getCode() == ErrorCode.LEASE_LOST || SegmentUploader.isPermanent(error)) {
+                throw error;
+            }
+            if (System.nanoTime() - nextFileNanoTime > RETRY_DELAY_NANOS) {
+                nextFile = null;
+            }
+        }
+        // A creation that is pending waits for a leader, and another would only queue behind it.
+        if (nextFile == null || (nextFilePeriod != period && nextFile.isDone())) {
+            discardNextFile();
+            nextFile = createFile(period, 0);
+            nextFilePeriod = period;
+            nextFileNanoTime = System.nanoTime();
+        }
+    }
+
+    private void discardNextFile() {
+        if (nextFile != null) {
+            addClose(nextFile.thenCompose(file -> file.writer().close()).exceptionally(_ -> 0L));
+            nextFile = null;
+        }
+    }
+
+    /** Lease recovery completes an earlier close that has failed, and the file has all its bytes. */
+    private void addClose(CompletableFuture<?> close) {
+        closes.removeIf(CompletableFuture::isDone);
+        closes.add(close);
+    }
+
+    private CompletableFuture<OpenFile> createFile(long period, int index) {
+        String path = names.formatPath(period, index);
+        return feeds.createFile(owner, path)
+                .thenApply(writer -> {
+                    // If this fails, so does the first flush.
+                    writer.reserveChunks();
+                    return new OpenFile(path, writer);
+                })
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.ALREADY_EXISTS
+                        ? createFile(period, index + 1)
+                        : CompletableFuture.failedFuture(error));
+    }
+}

@@ -1,0 +1,113 @@
+package io.leasefs.cli.record;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.cli.wire.SegmentRecord;
+import io.leasefs.cli.wire.SpoolPosition;
+import io.leasefs.client.recording.BoundaryScanner;
+import io.leasefs.client.recording.ContainerFormat;
+import io.leasefs.client.recording.EntryPoint;
+import io.leasefs.client.recording.SplitListener;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A {@link BoundaryScanner} that starts at a segment's checkpoint, and reports offsets of the spool. */
+final class SegmentScanner implements SplitListener {
+    private static final int READ_BYTES = 64 << 10;
+
+    private final BoundaryScanner scanner = new BoundaryScanner(this);
+    private final long streamStartOffset;
+    private final List<EntryPoint> entryPoints = new ArrayList<>();
+    private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
+    private long offset;
+
+    SegmentScanner(SegmentRecord segment) {
+        streamStartOffset = segment.getStreamStartOffset();
+        offset = segment.getCheckpoint().getOffset();
+        if (offset > streamStartOffset) {
+            scanner.scanBytes(segment.getCheckpoint().getHeader().asReadOnlyByteBuffer());
+            scanner.resumeAtBoundary(offset - streamStartOffset);
+            entryPoints.clear();
+        }
+    }
+
+    /** Returns the last position at or before {@code maxOffset} at which a file of {@code segment} can start. */
+    static SpoolPosition findEntryPoint(SpoolLog log, SegmentRecord segment, long maxOffset) throws IOException {
+        var scanner = new SegmentScanner(segment);
+        SpoolPosition position = segment.getCheckpoint();
+        while (scanner.getBoundary() <= maxOffset && scanner.scanStoredBytes(log)) {
+            for (EntryPoint entryPoint : scanner.drainEntryPoints()) {
+                if (entryPoint.offset() <= maxOffset) {
+                    position = convertToPosition(entryPoint);
+                }
+            }
+        }
+        boolean needsNoHeader = scanner.getFormat() == ContainerFormat.UNSTRUCTURED
+                && position.getHeader().isEmpty();
+        return needsNoHeader ? SpoolPosition.newBuilder().setOffset(maxOffset).build() : position;
+    }
+
+    static SpoolPosition convertToPosition(EntryPoint entryPoint) {
+        return SpoolPosition.newBuilder()
+                .setOffset(entryPoint.offset())
+                .setHeader(entryPoint.header())
+                .build();
+    }
+
+    void scanBytes(ByteBuffer bytes) {
+        scanner.scanBytes(bytes);
+        offset += bytes.remaining();
+    }
+
+    /** Scans some of the bytes that {@code log} has beyond the scanned ones, and returns false if there are none. */
+    boolean scanStoredBytes(SpoolLog log) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(log.getEndOffset() - offset, 0, READ_BYTES));
+        log.readBytes(offset, bytes);
+        scanBytes(bytes.flip());
+        return bytes.hasRemaining();
+    }
+
+    List<EntryPoint> drainEntryPoints() {
+        List<EntryPoint> result = List.copyOf(entryPoints);
+        entryPoints.clear();
+        return result;
+    }
+
+    /** Makes the scanned bytes independent of their offset in a file. It may be repeated after a failure. */
+    void applyReplacements(SpoolLog log) throws IOException {
+        for (Map.Entry<Long, ByteString> replacement : replacementsByOffset.entrySet()) {
+            log.writeBytes(replacement.getKey(), replacement.getValue().asReadOnlyByteBuffer());
+        }
+        replacementsByOffset.clear();
+    }
+
+    long getBoundary() {
+        return streamStartOffset + scanner.getBoundary();
+    }
+
+    ContainerFormat getFormat() {
+        return scanner.getFormat();
+    }
+
+    boolean isTruncated() {
+        return scanner.isTruncated();
+    }
+
+    boolean isContinuedBy(ByteBuffer bytes) {
+        return scanner.isContinuedBy(bytes);
+    }
+
+    @Override
+    public void addEntryPoint(EntryPoint entryPoint) {
+        entryPoints.add(new EntryPoint(
+                streamStartOffset + entryPoint.offset(), entryPoint.header(), entryPoint.isStreamStart()));
+    }
+
+    @Override
+    public void replaceBytes(long streamOffset, ByteString replacement) {
+        replacementsByOffset.put(streamStartOffset + streamOffset, replacement);
+    }
+}

@@ -1,0 +1,251 @@
+package io.leasefs.cli.record;
+
+import io.leasefs.cli.record.Segment.FlushTarget;
+import io.leasefs.cli.wire.SegmentRecord;
+import io.leasefs.cli.wire.SpoolIndex;
+import io.leasefs.cli.wire.SpoolPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue on local disk between the input and the cluster. All input passes through it, and stays until the cluster
+ * has acknowledged it up to a later entry point. Thread-safe.
+ *
+ * <p>Invariant: the stored index names a file before the file gets a byte, and no longer needs a data file before that
+ * is deleted. So a restart can always tell which input the cluster lacks.
+ */
+final class Spool {
+    private static final int MAX_DATA_FILE_BYTES = 4 << 20;
+    private static final int MAX_SEGMENT_COUNT = 4096;
+    private static final int MAX_FLUSH_TARGET_COUNT = 1024;
+
+    /** While the recorder catches up, one flush covers up to this much. */
+    private static final int MAX_MERGED_FLUSH_BYTES = 16 << 20;
+
+    private final SpoolDirectory directory;
+    private final SpoolIndex identity;
+    private final SpoolLog log;
+    private final long capacityBytes;
+    private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+    private boolean isInputClosed;
+    private boolean isIndexStale;
+
+    Spool(SpoolDirectory directory, String clusterId, String feedName, long capacityBytes) throws IOException {
+        this.directory = directory;
+        this.capacityBytes = capacityBytes;
+        SpoolIndex index = directory
+                .readIndex()
+                .orElseGet(() -> SpoolIndex.newBuilder()
+                        .setClusterId(clusterId)
+                        .setFeedName(feedName)
+                        .setRecorderId(new SecureRandom().nextLong() | 1)
+                        .build());
+        if (!index.getClusterId().equals(clusterId) || !index.getFeedName().equals(feedName)) {
+            throw new IOException("the spool directory %s belongs to %s in cluster %s; each feed needs its own"
+                    .formatted(directory.getPath(), index.getFeedName(), index.getClusterId()));
+        }
+        identity = index.toBuilder().clearSegments().build();
+        long firstOffset = index.getSegmentsList().stream()
+                .mapToLong(record -> record.getCheckpoint().getOffset())
+                .min()
+                .orElse(0);
+        if (index.getSegmentsCount() == 0) {
+            new SpoolLog(directory.getPath(), 1, 0).deleteAllFiles();
+        }
+        log = new SpoolLog(directory.getPath(), Math.min(MAX_DATA_FILE_BYTES, capacityBytes / 8), firstOffset);
+        index.getSegmentsList().forEach(this::restoreSegment);
+        saveIndex();
+    }
+
+    private void restoreSegment(SegmentRecord record) {
+        if (record.getCheckpoint().getOffset() <= log.getEndOffset()) {
+            var segment = new Segment(record);
+            segment.maxWrittenOffset = log.getEndOffset();
+            segments.add(segment);
+            if (record.hasEndOffset()) {
+                endSegment(segment, Math.min(record.getEndOffset(), log.getEndOffset()));
+            }
+        }
+    }
+
+    Path getPath() {
+        return directory.getPath();
+    }
+
+    SpoolLog getLog() {
+        return log;
+    }
+
+    long getRecorderId() {
+        return identity.getRecorderId();
+    }
+
+    long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    /** Returns the segment that receives the input. */
+    synchronized @Nullable Segment findLiveSegment() {
+        Segment segment = segments.peekLast();
+        return segment == null || segment.record.hasEndOffset() ? null : segment;
+    }
+
+    synchronized long getUnacknowledgedBytes() {
+        Segment segment = findFirstSegment();
+        return segment == null ? 0 : log.getEndOffset() - segment.acknowledgedOffset;
+    }
+
+    /** Returns whether bytes are ready for the cluster, as opposed to the start of a frame. */
+    synchronized boolean hasFlushTarget() {
+        return segments.stream().anyMatch(segment -> !segment.flushTargets.isEmpty());
+    }
+
+    synchronized boolean hasSpace(int byteCount) {
+        return log.getStoredBytes() + byteCount <= capacityBytes && segments.size() < MAX_SEGMENT_COUNT;
+    }
+
+    synchronized Segment addSegment(SegmentRecord.Builder record) {
+        var segment = new Segment(record.setCheckpoint(record.getStart()).build());
+        segments.add(segment);
+        isIndexStale = true;
+        notifyAll();
+        return segment;
+    }
+
+    synchronized void endSegment(Segment segment, long endOffset) {
+        changeRecord(segment, record -> record.setEndOffset(endOffset));
+        if (!segment.isAcknowledged()) {
+            FlushTarget last = segment.flushTargets.peekLast();
+            addFlushTarget(
+                    segment,
+                    new FlushTarget(endOffset, last == null ? segment.record.getCheckpoint() : last.entryPoint()));
+        }
+    }
+
+    synchronized void addFlushTarget(Segment segment, FlushTarget target) {
+        if (target.offset() <= segment.recoveredOffset) {
+            return;
+        }
+        if (segment.flushTargets.size() == MAX_FLUSH_TARGET_COUNT) {
+            segment.flushTargets.removeLast();
+        }
+        segment.flushTargets.add(target);
+        notifyAll();
+    }
+
+    synchronized void changeRecord(Segment segment, Consumer<SegmentRecord.Builder> change) {
+        SegmentRecord.Builder record = segment.record.toBuilder();
+        change.accept(record);
+        segment.record = record.build();
+        isIndexStale = true;
+        notifyAll();
+    }
+
+    /** No segment is added or ended any more. */
+    synchronized void closeInput() {
+        isInputClosed = true;
+        notifyAll();
+    }
+
+    synchronized boolean isDrained() {
+        return isInputClosed && findFirstSegment() == null;
+    }
+
+    /** Returns the next segment to upload, or null after {@code timeout}. */
+    @SuppressWarnings("WaitNotInLoop") // The caller polls.
+    synchronized @Nullable Segment waitForSegment(Duration timeout) throws InterruptedException {
+        if (findFirstSegment() == null && !isInputClosed) {
+            wait(timeout.toMillis());
+        }
+        return findFirstSegment();
+    }
+
+    /** Returns the next offset to flush at, or null after {@code timeout} or if the segment is acknowledged. */
+    @SuppressWarnings("WaitNotInLoop") // The caller polls.
+    synchronized @Nullable FlushTarget waitForFlushTarget(Segment segment, Duration timeout)
+            throws InterruptedException {
+        if (segment.flushTargets.isEmpty() && !segment.isAcknowledged()) {
+            wait(timeout.toMillis());
+        }
+        FlushTarget result = segment.flushTargets.peekFirst();
+        for (FlushTarget target : segment.flushTargets) {
+            if (target.offset() - segment.acknowledgedOffset <= MAX_MERGED_FLUSH_BYTES) {
+                result = target;
+            }
+        }
+        return result;
+    }
+
+    synchronized void acknowledgeFlush(Segment segment, FlushTarget target) throws IOException {
+        segment.acknowledgedOffset = target.offset();
+        segment.flushTargets.removeIf(candidate -> candidate.offset() <= target.offset());
+        if (target.entryPoint().getOffset() > segment.record.getCheckpoint().getOffset()) {
+            segment.record = segment.record.toBuilder()
+                    .setCheckpoint(target.entryPoint())
+                    .build();
+        }
+        if (log.hasFileBefore(getFirstNeededOffset())) {
+            saveIndex();
+        }
+    }
+
+    /** Detaches a segment from its file, whose lease is lost. Its next file starts at {@code entryPoint}. */
+    synchronized void restartSegment(Segment segment, long recoveredOffset, SpoolPosition entryPoint)
+            throws IOException {
+        segment.acknowledgedOffset = entryPoint.getOffset();
+        segment.recoveredOffset = recoveredOffset;
+        segment.maxWrittenOffset = Long.MAX_VALUE;
+        segment.flushTargets.removeIf(target -> target.offset() <= recoveredOffset);
+        changeRecord(
+                segment,
+                record -> record.setStart(entryPoint)
+                        .setCheckpoint(entryPoint)
+                        .clearFileId()
+                        .clearFileFeedName());
+        saveIndex();
+    }
+
+    synchronized void removeSegment(Segment segment) throws IOException {
+        segments.remove(segment);
+        saveIndex();
+    }
+
+    synchronized void saveIndexIfStale() throws IOException {
+        if (isIndexStale) {
+            saveIndex();
+        }
+    }
+
+    /** Deletes the files of a spool that has no segment. */
+    synchronized void deleteIfEmpty() throws IOException {
+        if (segments.isEmpty()) {
+            directory.deleteIndex();
+            log.deleteAllFiles();
+        }
+    }
+
+    private void saveIndex() throws IOException {
+        SpoolIndex.Builder index = identity.toBuilder();
+        segments.forEach(segment -> index.addSegments(segment.record));
+        directory.writeIndex(index.build());
+        isIndexStale = false;
+        log.deleteFilesBefore(getFirstNeededOffset());
+    }
+
+    private long getFirstNeededOffset() {
+        return segments.stream()
+                .mapToLong(segment -> segment.record.getCheckpoint().getOffset())
+                .min()
+                .orElse(log.getEndOffset());
+    }
+
+    private @Nullable Segment findFirstSegment() {
+        Segment segment = segments.peekFirst();
+        return segment == null || segment.record.getIsRemainder() ? null : segment;
+    }
+}

@@ -1,0 +1,58 @@
+package io.leasefs.client;
+
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.wire.ClaimFeed;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FeedEdit;
+import io.leasefs.protocol.wire.FeedOwner;
+import io.leasefs.protocol.wire.FeedResult;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The non-blocking operations on feeds. A feed is the series of files that one source records, and the cluster raises
+ * an alert when it stops. {@code feed.proto} describes the requests.
+ */
+public final class FeedClient {
+    private final AsyncClient client;
+
+    public FeedClient(AsyncClient client) {
+        this.client = client;
+    }
+
+    /** Adds a file that this client is writing to a feed. */
+    public CompletableFuture<FeedResult> joinFeed(String name, long fileId) {
+        return applyEdit(FeedEdit.newBuilder().setName(name).setJoinFileId(fileId));
+    }
+
+    /** Declares that the source of a file broke off, before or just after the file's close. */
+    public CompletableFuture<FeedResult> markInterrupted(String name, long fileId) {
+        return applyEdit(FeedEdit.newBuilder().setName(name).setInterruptedFileId(fileId));
+    }
+
+    public CompletableFuture<FeedResult> claimFeed(String name, ClaimFeed claim) {
+        return applyEdit(FeedEdit.newBuilder().setName(name).setClaim(claim));
+    }
+
+    /** Creates a file and its parents in a claimed feed. */
+    public CompletableFuture<AsyncWriter> createFile(FeedOwner owner, String path) {
+        return client.openWriter(
+                path,
+                EditRequest.newBuilder()
+                        .setCreate(CreateFile.newBuilder()
+                                .setPath(path)
+                                .setCreateParents(true)
+                                .setFeedOwner(owner)));
+    }
+
+    /** Forgets the stopped feeds at or below {@code path}, and returns their number. */
+    public CompletableFuture<Integer> dismissFeeds(String path) {
+        return applyEdit(FeedEdit.newBuilder().setName(path).setDismiss(true)).thenApply(FeedResult::getDismissedCount);
+    }
+
+    private CompletableFuture<FeedResult> applyEdit(FeedEdit.Builder edit) {
+        return client.getMetadata()
+                .applyEdit(EditRequest.newBuilder().setFeed(edit))
+                .thenApply(outcome -> outcome.result().getFeed());
+    }
+}

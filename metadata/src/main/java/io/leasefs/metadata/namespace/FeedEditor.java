@@ -1,0 +1,257 @@
+package io.leasefs.metadata.namespace;
+
+import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static io.leasefs.protocol.wire.ErrorCode.LEASE_HELD;
+import static io.leasefs.protocol.wire.ErrorCode.LEASE_LOST;
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ClaimFeed;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FeedEdit;
+import io.leasefs.protocol.wire.FeedOwner;
+import io.leasefs.protocol.wire.FeedResult;
+import io.leasefs.protocol.wire.LeaseGrant;
+import io.leasefs.protocol.wire.RecoveredFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the edits of feeds, and keeps each feed in step with the leases of its files. See {@code feed.proto}. */
+final class FeedEditor implements StateListener {
+    private static final int MAX_RECOVERED_FILE_COUNT = 8;
+    private static final long NO_RECORDER_ID = 0;
+
+    private final FeedTable feeds;
+    private final Namespace namespace;
+    private final FileEditor fileEditor;
+    private Edit currentEdit = Edit.getDefaultInstance();
+    private long timeMillis;
+
+    /** A listener cannot remove a file in the middle of an edit. */
+    private long emptyFileId;
+
+    FeedEditor(FeedTable feeds, Namespace namespace, FileEditor fileEditor) {
+        this.feeds = feeds;
+        this.namespace = namespace;
+        this.fileEditor = fileEditor;
+    }
+
+    void startEdit(Edit edit, long editTimeMillis) {
+        currentEdit = edit;
+        timeMillis = editTimeMillis;
+    }
+
+    void finishEdit() {
+        FileInode file = emptyFileId == 0 ? null : namespace.findLiveFile(emptyFileId);
+        emptyFileId = 0;
+        if (file != null) {
+            try {
+                namespace.deletePath(FilePath.parse(namespace.describeInode(file)), false, null, timeMillis);
+            } catch (LeaseFsException _) {
+                // A file that cannot be deleted by its path remains, empty.
+            }
+        }
+    }
+
+    FeedResult applyEdit(long sessionId, FeedEdit edit) throws LeaseFsException {
+        String name = FilePath.parse(edit.getName()).toString();
+        switch (edit.getOperationCase()) {
+            case CLAIM -> claimFeed(name, edit.getClaim());
+            case JOIN_FILE_ID -> joinFeed(name, sessionId, edit.getJoinFileId());
+            case INTERRUPTED_FILE_ID -> markInterrupted(name, edit.getInterruptedFileId());
+            case DISMISS -> {
+                return FeedResult.newBuilder()
+                        .setDismissedCount(dismissFeeds(FilePath.parse(name)))
+                        .build();
+            }
+            case OPERATION_NOT_SET ->
+                throw LeaseFsException.create(INVALID_ARGUMENT, "the edit has no known operation");
+        }
+        FeedRecord feed = getFeed(name);
+        return FeedResult.newBuilder()
+                .addAllOpenFileIds(feed.getOpenFileIdsList())
+                .addAllRecoveredFiles(feed.getRecoveredFilesList())
+                .build();
+    }
+
+    /** Creates any file, and adds it to the feed that the request may name. */
+    LeaseGrant createFile(long sessionId, CreateFile request) throws LeaseFsException {
+        if (!request.hasFeedOwner()) {
+            return fileEditor.createFile(sessionId, request, timeMillis);
+        }
+        FeedOwner owner = request.getFeedOwner();
+        String name = FilePath.parse(owner.getName()).toString();
+        feeds.reserveCapacity(name, timeMillis);
+        if (owner.getRecorderId() == NO_RECORDER_ID || getFeed(name).getRecorderId() != owner.getRecorderId()) {
+            throw createFeedLost(name);
+        }
+        LeaseGrant grant = fileEditor.createFile(sessionId, request, timeMillis);
+        feeds.putFeed(getFeed(name).toBuilder()
+                .addOpenFileIds(grant.getLease().getFileId())
+                .build());
+        return grant;
+    }
+
+    @Override
+    public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+        if (before == null || (after != null && after.epoch() == before.epoch() && after.isOpen() == before.isOpen())) {
+            return;
+        }
+        FeedRecord feed = feeds.findFeed(before.id());
+        if (feed == null) {
+            return;
+        }
+        FeedRecord.Builder changedFeed = feed.toBuilder();
+        boolean isMember = feed.getOpenFileIdsList().contains(before.id());
+        if (isMember && (after == null || !after.isOpen())) {
+            endFile(changedFeed, before, after);
+        }
+        boolean isLeaseTaken = isMember && !before.isRecovering() && (after == null || after.isRecovering());
+        boolean isReopened = !before.isOpen() && after != null && after.isOpen() && feed.getHasEndedAbnormally();
+        if ((isReopened && feed.getOpenFileIdsCount() == 0) || (isLeaseTaken && !isLossOfWriter(before))) {
+            changedFeed.setRecorderId(NO_RECORDER_ID);
+        }
+        if (isReopened && currentEdit.getClientEdit().hasResumeUpload()) {
+            changedFeed.addOpenFileIds(before.id());
+        }
+        feeds.putFeed(changedFeed.build());
+    }
+
+    /** Returns whether the current edit ends a lease because its writer is gone, rather than to stop the writer. */
+    private boolean isLossOfWriter(FileInode file) {
+        EditRequest request = currentEdit.getClientEdit();
+        return (currentEdit.hasEndSessionId()
+                        || currentEdit.hasRaiseGeneration()
+                        || request.hasAbandon()
+                        || request.hasFeed())
+                && namespace.findLiveFile(file.id()) != null;
+    }
+
+    private void endFile(FeedRecord.Builder feed, FileInode before, @Nullable FileInode after) {
+        List<Long> openFileIds = feed.getOpenFileIdsList().stream()
+                .filter(fileId -> fileId != before.id())
+                .toList();
+        feed.clearOpenFileIds().addAllOpenFileIds(openFileIds);
+        boolean isAbnormal = before.isRecovering() || feed.getInterruptedFileId() == before.id();
+        long length = after == null ? 0 : after.flushPoint();
+        if (after != null && length == 0 && feed.getDeletesEmptyFiles()) {
+            emptyFileId = before.id();
+            feed.setHasEndedAbnormally(feed.getHasEndedAbnormally() || isAbnormal);
+            return;
+        }
+        feed.setLastFileId(before.id()).setHasEndedAbnormally(isAbnormal).setChangeTimeMillis(timeMillis);
+        if (before.isRecovering() && length > 0 && feed.getDeletesEmptyFiles()) {
+            feed.addRecoveredFiles(
+                    RecoveredFile.newBuilder().setFileId(before.id()).setLength(length));
+            if (feed.getRecoveredFilesCount() > MAX_RECOVERED_FILE_COUNT) {
+                feed.removeRecoveredFiles(0);
+            }
+        }
+    }
+
+    private void claimFeed(String name, ClaimFeed claim) throws LeaseFsException {
+        if (claim.getMode() == ClaimFeed.Mode.INSPECT) {
+            return;
+        }
+        if (claim.getRecorderId() == NO_RECORDER_ID || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED) {
+            throw LeaseFsException.create(INVALID_ARGUMENT, "a claim needs a known mode and a nonzero recorder_id");
+        }
+        if (feeds.findFeed(name) == null) {
+            feeds.reserveCapacity(name, timeMillis);
+        } else if (getFeed(name).getRecorderId() != claim.getRecorderId()) {
+            if (claim.getMode() == ClaimFeed.Mode.RESUME) {
+                throw createFeedLost(name);
+            }
+            if (claim.getMode() == ClaimFeed.Mode.START && hasWriter(getFeed(name))) {
+                throw createFeedHeld(name);
+            }
+        }
+        getFeed(name).getOpenFileIdsList().forEach(fileEditor::revokeLease);
+        FeedRecord.Builder feed = getFeed(name).toBuilder();
+        if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
+            feed.setChangeTimeMillis(timeMillis);
+        }
+        feeds.putFeed(feed.setRecorderId(claim.getRecorderId())
+                .setIsSeries(claim.getIsSeries())
+                .setDeletesEmptyFiles(true)
+                .build());
+    }
+
+    private void joinFeed(String name, long sessionId, long fileId) throws LeaseFsException {
+        FileInode file = namespace.findLiveFile(fileId);
+        if (file == null || file.lease() == null || file.lease().sessionId() != sessionId) {
+            throw LeaseFsException.create(LEASE_LOST, "this session holds no lease of file %d", fileId);
+        }
+        FeedRecord previousFeed = feeds.findFeed(fileId);
+        if (previousFeed != null && previousFeed.getOpenFileIdsList().contains(fileId)) {
+            return;
+        }
+        if (getFeed(name).getRecorderId() != NO_RECORDER_ID && hasWriter(getFeed(name))) {
+            throw createFeedHeld(name);
+        }
+        feeds.reserveCapacity(name, timeMillis);
+        previousFeed = feeds.findFeed(fileId);
+        if (previousFeed != null && !previousFeed.getName().equals(name)) {
+            // A standby continues the file of another feed, which therefore has not stopped.
+            feeds.putFeed(previousFeed.toBuilder()
+                    .clearLastFileId()
+                    .clearHasEndedAbnormally()
+                    .clearIsSeries()
+                    .build());
+        }
+        FeedRecord feed = getFeed(name);
+        boolean isSuccessor = feed.getOpenFileIdsCount() > 0
+                || (feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally());
+        feeds.putFeed(feed.toBuilder()
+                .addOpenFileIds(fileId)
+                .setIsSeries(feed.getIsSeries() || isSuccessor)
+                .setChangeTimeMillis(timeMillis)
+                .clearRecorderId()
+                .clearDeletesEmptyFiles()
+                .clearInterruptedFileId()
+                .build());
+    }
+
+    private void markInterrupted(String name, long fileId) {
+        FeedRecord feed = feeds.findFeed(fileId);
+        if (feed != null && feed.getName().equals(name)) {
+            feeds.putFeed(feed.toBuilder()
+                    .setInterruptedFileId(fileId)
+                    .setHasEndedAbnormally(feed.getHasEndedAbnormally() || feed.getLastFileId() == fileId)
+                    .build());
+        }
+    }
+
+    private int dismissFeeds(FilePath path) throws LeaseFsException {
+        int dismissedCount = 0;
+        for (FeedRecord feed : feeds.listFeedsWithPrefix(path.toString())) {
+            if (FeedTable.hasStopped(feed) && FilePath.parse(feed.getName()).startsWith(path)) {
+                feeds.removeFeed(feed.getName());
+                dismissedCount++;
+            }
+        }
+        return dismissedCount;
+    }
+
+    private boolean hasWriter(FeedRecord feed) {
+        return feed.getOpenFileIdsList().stream()
+                .anyMatch(fileId -> !requireNonNull(namespace.findFile(fileId)).isRecovering());
+    }
+
+    private FeedRecord getFeed(String name) {
+        FeedRecord feed = feeds.findFeed(name);
+        return feed != null ? feed : FeedRecord.newBuilder().setName(name).build();
+    }
+
+    private static LeaseFsException createFeedHeld(String name) {
+        return LeaseFsException.create(LEASE_HELD, "another recorder is writing %s", name);
+    }
+
+    private static LeaseFsException createFeedLost(String name) {
+        return LeaseFsException.create(LEASE_LOST, "%s was taken over, or one of its open files was deleted", name);
+    }
+}

@@ -1,0 +1,101 @@
+package io.leasefs.metadata.namespace;
+
+import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
+
+import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.protocol.error.LeaseFsException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The logged feeds, by name and by file. It is bounded: it forgets ended feeds after a time, and when it is full. */
+public final class FeedTable {
+    private static final int MAX_BYTES = 64 << 20;
+    private static final int OVERHEAD_BYTES_PER_FEED = 256;
+    private static final int MAX_OPEN_FILES_PER_FEED = 64;
+
+    /** A file that starts this soon after a normal end makes a feed a series. */
+    static final long MAX_SERIES_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
+
+    private static final long STOPPED_FEED_LIFETIME_MILLIS = Duration.ofDays(30).toMillis();
+
+    private final NavigableMap<String, FeedRecord> feedsByName = new TreeMap<>();
+    private final Long2ObjectOpenHashMap<String> namesByFileId = new Long2ObjectOpenHashMap<>();
+    private final TreeSet<FeedRecord> endedFeeds =
+            new TreeSet<>(Comparator.comparingLong(FeedTable::getRemovalTime).thenComparing(FeedRecord::getName));
+    private long chargedBytes;
+
+    /** Returns whether a feed has no open file, although it ended abnormally or should have continued. */
+    public static boolean hasStopped(FeedRecord feed) {
+        return feed.getOpenFileIdsCount() == 0 && (feed.getHasEndedAbnormally() || feed.getIsSeries());
+    }
+
+    /** Returns all feeds in name order. */
+    public Collection<FeedRecord> getFeeds() {
+        return Collections.unmodifiableCollection(feedsByName.values());
+    }
+
+    public @Nullable FeedRecord findFeed(String name) {
+        return feedsByName.get(name);
+    }
+
+    /** Finds the feed of an open file, or of the last file that closed. */
+    public @Nullable FeedRecord findFeed(long fileId) {
+        String name = namesByFileId.get(fileId);
+        return name == null ? null : feedsByName.get(name);
+    }
+
+    List<FeedRecord> listFeedsWithPrefix(String prefix) {
+        return feedsByName.tailMap(prefix).values().stream()
+                .takeWhile(feed -> feed.getName().startsWith(prefix))
+                .toList();
+    }
+
+    /** Makes room for another file in the feed {@code name}. */
+    void reserveCapacity(String name, long timeMillis) throws LeaseFsException {
+        while (!endedFeeds.isEmpty() && (chargedBytes > MAX_BYTES || getRemovalTime(endedFeeds.first()) < timeMillis)) {
+            removeFeed(endedFeeds.first().getName());
+        }
+        FeedRecord feed = feedsByName.get(name);
+        if (feed == null && chargedBytes > MAX_BYTES) {
+            throw LeaseFsException.create(NO_SPACE, "the table of feeds has reached its limit of %d bytes", MAX_BYTES);
+        }
+        if (feed != null && feed.getOpenFileIdsCount() >= MAX_OPEN_FILES_PER_FEED) {
+            throw LeaseFsException.create(NO_SPACE, "feed %s has %d open files", name, MAX_OPEN_FILES_PER_FEED);
+        }
+    }
+
+    void putFeed(FeedRecord feed) {
+        removeFeed(feed.getName());
+        feedsByName.put(feed.getName(), feed);
+        chargedBytes += feed.getSerializedSize() + OVERHEAD_BYTES_PER_FEED;
+        feed.getOpenFileIdsList().forEach(fileId -> namesByFileId.put((long) fileId, feed.getName()));
+        if (feed.getLastFileId() != 0) {
+            namesByFileId.put(feed.getLastFileId(), feed.getName());
+        }
+        if (feed.getOpenFileIdsCount() == 0) {
+            endedFeeds.add(feed);
+        }
+    }
+
+    void removeFeed(String name) {
+        FeedRecord feed = feedsByName.remove(name);
+        if (feed != null) {
+            chargedBytes -= feed.getSerializedSize() + OVERHEAD_BYTES_PER_FEED;
+            feed.getOpenFileIdsList().forEach(fileId -> namesByFileId.remove((long) fileId));
+            namesByFileId.remove(feed.getLastFileId());
+            endedFeeds.remove(feed);
+        }
+    }
+
+    private static long getRemovalTime(FeedRecord feed) {
+        return feed.getChangeTimeMillis() + (hasStopped(feed) ? STOPPED_FEED_LIFETIME_MILLIS : MAX_SERIES_GAP_MILLIS);
+    }
+}

@@ -1,0 +1,249 @@
+package io.leasefs.verification.recording;
+
+import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.client.FileStatus;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.testkit.SeededContent;
+import io.leasefs.verification.acceptance.CommandResult;
+import io.leasefs.verification.acceptance.RunningCommand;
+import io.leasefs.verification.acceptance.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code leasefs record} with a spool. The input has no format, so the files of a feed add up to exactly the input. */
+class SpooledRecordCommandTest {
+    private static final SeededContent CONTENT = new SeededContent(1);
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    private static int feedCount;
+
+    private final String directory = "/feed" + ++feedCount;
+    private final String path = directory + "/log.bin";
+
+    @TempDir
+    private Path spool;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT
+                .withMetadataServerCount(1)
+                .withChunkServerCount(3)
+                .withLeaseTimeout(Duration.ofSeconds(5)));
+    }
+
+    @Test
+    void opensNextFileAheadAndLeavesNoEmptyFile() throws Exception {
+        RunningCommand recorder = cluster.commands().startCommand("record", directory + "/%s", "--segment-time=2s");
+        int[] length = {0};
+        waitUntil("the third file has bytes and the fourth is open", () -> {
+            recorder.writeInput(CONTENT.generateBytes(length[0], 100));
+            length[0] += 100;
+            List<FileStatus> files = recorder.getAcknowledgedLengths().isEmpty() ? List.of() : listFiles();
+            return files.size() > 3
+                    && files.getLast().isOpen()
+                    && files.getLast().length() == 0;
+        });
+        recorder.closeInput();
+        recorder.waitForExit().assertSuccess();
+
+        assertRecorded(length[0]);
+        assertThat(listFiles()).allMatch(file -> Long.parseLong(file.getName()) % 2 == 0);
+    }
+
+    @Test
+    void continuesInNewFileAfterExpiry() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        recorder.sendSignal("STOP");
+        recorder.writeInput(CONTENT.generateBytes(1000, 500));
+        cluster.waitUntilClosed(path);
+        recorder.sendSignal("CONT");
+        recorder.closeInput();
+
+        assertThat(recorder.waitForExit().assertSuccess().getLines()).endsWith("1000", "500");
+        assertThat(listFiles()).extracting(FileStatus::getName).containsExactly("log.bin", "log_001.bin");
+        assertRecorded(1500);
+        assertThat(getSpoolBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"recover-lease", "rm", "take-over", "take-over after expiry", "revocation"})
+    void exitsAndKeepsSpoolWhenFenced(String cause) throws Exception {
+        String token = cluster.client()
+                .createToken("camera" + feedCount, Set.of(Permission.RECORD), List.of(directory))
+                .revealText();
+        String config = Files.readString(cluster.nodes().getClientConfigFile()).replaceAll("(?m)^token.*", "");
+        Path configFile = Files.writeString(
+                cluster.nodes().getDirectory().resolve("camera" + feedCount), config + "\ntoken=" + token);
+        RunningCommand recorder = startRecorder(1000, "--config=" + configFile);
+        recorder.sendSignal("STOP");
+        if (cause.endsWith("expiry")) {
+            cluster.waitUntilClosed(path);
+        }
+        switch (cause) {
+            case "recover-lease", "rm" ->
+                cluster.commands().runCommand(cause, path).assertSuccess();
+            case "revocation" -> cluster.client().revokeToken("camera" + feedCount);
+            default ->
+                cluster.commands()
+                        .runWithInput(
+                                new byte[7],
+                                "record",
+                                path,
+                                "--take-over",
+                                "--spool-directory=" + spool.resolve("standby"))
+                        .assertSuccess();
+        }
+        recorder.writeInput(CONTENT.generateBytes(1000, 500));
+        recorder.sendSignal("CONT");
+
+        CommandResult result = recorder.waitForExit();
+        result.assertFailure(spool + " keeps 500 unacknowledged bytes");
+        assertThat(result.getLines()).endsWith("1000");
+        startCommand("--drain").waitForExit().assertSuccess();
+        assertThat(readFile(listFiles().stream()
+                        .filter(file -> file.length() == 500)
+                        .findAny()
+                        .orElseThrow()))
+                .isEqualTo(CONTENT.generateBytes(1000, 500));
+    }
+
+    @Test
+    void refusesFeedOrSpoolThatIsInUse() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        startCommand().waitForExit().assertFailure("another recorder is using the spool directory");
+        cluster.commands()
+                .runCommand("record", path, "--spool-directory=" + spool.resolve("other"))
+                .assertFailure("another recorder is writing", "--take-over");
+
+        recorder.sendSignal("KILL");
+        recorder.waitForExit();
+        cluster.commands()
+                .runCommand("record", "/other", "--spool-directory=" + spool)
+                .assertFailure("belongs to " + path);
+    }
+
+    @Test
+    void boundsSpoolAndCatchesUpAfterOutage() throws Exception {
+        RunningCommand recorder = startRecorder(1000, "--spool-size=1MiB");
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        var producer = new FutureTask<>(() -> {
+            recorder.writeInput(CONTENT.generateBytes(1000, 9_000_000));
+            recorder.closeInput();
+            return true;
+        });
+        server.pause();
+        try {
+            Thread.ofPlatform().start(producer);
+            waitUntil("the spool is full", () -> recorder.getErrorText().contains("the spool is full"));
+            assertThat(getSpoolBytes()).isBetween(800_000L, 1_100_000L);
+            assertThat(recorder.getAcknowledgedLengths()).containsExactly(1000L);
+        } finally {
+            server.resume();
+        }
+        producer.get();
+        recorder.waitForExit().assertSuccess();
+        assertRecorded(9_001_000);
+    }
+
+    @Test
+    void secondSignalEndsRecorderAndRestartUploadsSpool() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        server.pause();
+        try {
+            recorder.writeInput(CONTENT.generateBytes(1000, 300_000));
+            waitUntil("the input is in the spool", () -> getSpoolBytes() > 301_000);
+            recorder.sendSignal("TERM");
+            waitUntil("the signal is reported", () -> recorder.getErrorText().contains("termination signal"));
+            recorder.sendSignal("INT");
+            recorder.waitForExit().assertFailure("second signal");
+        } finally {
+            server.resume();
+        }
+        RunningCommand successor = startCommand();
+        successor.writeInput(CONTENT.generateBytes(301_000, 50));
+        successor.closeInput();
+        successor.waitForExit().assertSuccess();
+        assertRecorded(301_050);
+    }
+
+    @Test
+    void takesOverSingleFileWithOneCommand() throws Exception {
+        RunningCommand recorder = cluster.commands().startCommand("record", path, "--take-over");
+        recorder.writeInput(CONTENT.generateBytes(0, 1000));
+        recorder.waitForAcknowledgement(1000);
+
+        cluster.commands()
+                .runWithInput(CONTENT.generateBytes(1000, 500), "record", path, "--take-over")
+                .assertSuccess();
+        recorder.writeInput(new byte[1]);
+        recorder.waitForExit().assertFailure("lease lost");
+        assertRecorded(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/%H --segment-time=1m", "/%Q --segment-time=1h", "/%s --segment-time=10ms", "/a --drain"})
+    void refusesInvalidOptions(String arguments) throws Exception {
+        cluster.commands().runCommand(("record " + arguments).split(" ", -1)).assertUsageError();
+    }
+
+    private RunningCommand startRecorder(int length, String... options) throws Exception {
+        RunningCommand recorder = startCommand(options);
+        recorder.writeInput(CONTENT.generateBytes(0, length));
+        recorder.waitForAcknowledgement(length);
+        return recorder;
+    }
+
+    private RunningCommand startCommand(String... options) throws IOException {
+        return cluster.commands()
+                .startCommand(ObjectArrays.concat(
+                        new String[] {"record", path, "--spool-directory=" + spool}, options, String.class));
+    }
+
+    private void assertRecorded(int length) throws IOException {
+        var content = new ByteArrayOutputStream();
+        for (FileStatus file : listFiles()) {
+            assertThat(file.isOpen()).isFalse();
+            assertThat(file.length()).isPositive();
+            content.writeBytes(readFile(file));
+        }
+        assertThat(content.toByteArray()).isEqualTo(CONTENT.generateBytes(0, length));
+    }
+
+    private static byte[] readFile(FileStatus file) throws IOException {
+        try (InputStream input = cluster.client().openFile(file.path())) {
+            return input.readAllBytes();
+        }
+    }
+
+    private List<FileStatus> listFiles() throws IOException {
+        return cluster.client().listDirectory(directory);
+    }
+
+    private long getSpoolBytes() throws IOException {
+        try (Stream<Path> files = Files.list(spool)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+}
