@@ -40,13 +40,17 @@ final class FaultBudget {
         serversWithOutage.add(server);
     }
 
-    int countDamagedServers() {
+    boolean hadDiskOutage(SimulatedChunkServer server) {
+ return serversWithOutage.contains(server);
+ }
+
+ int countDamagedServers() {
         return damagedServers.size();
     }
 
     /** Returns whether {@code server} may report a replica as missing or corrupt without a defect. */
     boolean mayLackReplicas(SimulatedChunkServer server) {
-        return damagedServers.contains(server) || serversWithOutage.contains(server);
+        return damagedServers.contains(server) || hadDiskOutage(server);
     }
 
     /** Returns whether a majority holds every committed entry without {@code member}. */

@@ -69,7 +69,7 @@ final class FaultSchedule {
             sequences.dropEmptyFlushes();
         }
         if (scheduler.drawChance(0.3)) {
-            new RecoveryFaultSequences(cluster, injector, budget).startSequences();
+            new RecoveryFaultSequences(cluster, injector, budget, canSilenceClients()).startSequences();
         }
         new ControlPlaneFaultSequences(cluster, injector).startSequences(!canSilenceClients());
         scheduleNextFault();

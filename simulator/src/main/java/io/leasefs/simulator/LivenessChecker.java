@@ -75,7 +75,7 @@ final class LivenessChecker {
                 () -> Optional.of("rebalancing has not ended")
                         .filter(_ ->
                                 cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() != 0));
-        waitUntilAbsent("replication", inspector::findDeviation);
+        waitUntilAbsent("replication", () -> inspector.findDeviation(workload.getBudget()::hadDiskOutage));
         cluster.checkMembersAgree();
         workload.getNamespaceChecker().checkLateEffects();
         checkBuffersReleased();

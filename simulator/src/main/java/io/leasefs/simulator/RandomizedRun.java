@@ -1,5 +1,6 @@
 package io.leasefs.simulator;
 
+import io.leasefs.protocol.PipelineIds;
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
@@ -151,7 +152,7 @@ public final class RandomizedRun {
                 statistics.addCount("command delete", command.getDeletesCount());
                 command.getCopiesList()
                         .forEach(copy -> statistics.countEvent(
-                                copy.getPipelineId() == 0 ? "command copy" : "command recovery copy"));
+                                copy.getPipelineId() == PipelineIds.SEALED_COPY ? "command copy" : "command recovery copy"));
             }
         });
     }

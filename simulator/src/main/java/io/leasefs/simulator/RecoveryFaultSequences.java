@@ -27,13 +27,17 @@ final class RecoveryFaultSequences {
     private final FaultInjector injector;
     private final FaultBudget budget;
 
+/** A held seal also holds back the renewals behind it. */
+ private final boolean maySilenceClients;
+
     /** The members of each open chunk of the files whose writers these sequences have crashed. */
     private final Map<Long, List<List<SimulatedChunkServer>>> pipelinesByFileId = new HashMap<>();
 
     private final Map<Envelope.StreamKey, CreateReplica> createsByStream = new HashMap<>();
     private int remainingInterruptionCount;
 
-    RecoveryFaultSequences(SimulatedCluster cluster, FaultInjector injector, FaultBudget budget) {
+    RecoveryFaultSequences(SimulatedCluster cluster, FaultInjector injector, FaultBudget budget, boolean maySilenceClients) {
+ this.maySilenceClients = maySilenceClients;
         this.cluster = cluster;
         this.injector = injector;
         this.budget = budget;
@@ -84,8 +88,8 @@ final class RecoveryFaultSequences {
                 scheduler.drawElement(List.of(FaultKind.CRASH, FaultKind.POWER_LOSS)),
                 member,
                 drawMillis(3_000, 25_000));
-        if (scheduler.drawChance(0.5)) {
-            // The resend commits in the next chunk, but the log never learns of the switch.
+        if (maySilenceClients && scheduler.drawChance(0.7)) {
+ // The resend commits in the next chunk, but the log never learns of the switch.
             MessageRule heldSeals = cluster.getNetwork()
                     .holdMessages(Envelope.matchMessage(
                             MetadataRequest.class,

@@ -1,5 +1,6 @@
 package io.leasefs.simulator;
 
+import java.util.function.Predicate;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -47,6 +48,11 @@ public final class ReplicaInspector {
 
     /** Describes a deviation from three intact replicas of every nonempty chunk and no other replica. */
     public Optional<String> findDeviation() {
+        return findDeviation(_ -> false);
+    }
+
+    /** @param hadDiskOutage selects the servers on which a deletion may have failed. They find its file at the next start. */
+    Optional<String> findDeviation(Predicate<SimulatedChunkServer> hadDiskOutage) {
         var liveChunkIds = new TreeSet<ChunkId>();
         for (FileInode file : cluster.listFiles()) {
             for (int chunkIndex = 0; chunkIndex < file.chunkCount(); chunkIndex++) {
@@ -69,7 +75,7 @@ public final class ReplicaInspector {
                 }
             }
             if (cluster.getOptions().storeType() == StoreType.FILE
-                    && !server.isDestroyed()
+                    && !server.isDestroyed() && !hadDiskOutage.test(server)
                     && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }

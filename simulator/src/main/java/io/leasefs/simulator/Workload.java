@@ -105,7 +105,11 @@ final class Workload {
         return scheduler;
     }
 
-    RunStatistics getStatistics() {
+    FaultBudget getBudget() {
+ return budget;
+ }
+
+ RunStatistics getStatistics() {
         return statistics;
     }
 

@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.emulation;
 
+import java.util.concurrent.TimeUnit;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
@@ -36,14 +38,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk server without disks or a data plane. It speaks the report protocol, and seals, fences, copies and deletes
- * take effect at once. Confined to its loop.
+ * take effect at once, except for copies. Confined to its loop.
  */
 final class EmulatedChunkServer {
     private static final long CHUNK_BYTES = 64L << 20;
     private static final long SPARE_CAPACITY_BYTES = 4L << 40;
 
     final int serverIndex;
-    final EventLoop loop;
+    private static final long COPY_BYTES_PER_SECOND = 64 << 20;
+
+ final EventLoop loop;
+ private long copyBacklogEndNanos = Long.MIN_VALUE;
     final Network network;
     final EmulatedInventory inventory;
     final CommandObserver observer;
@@ -151,16 +156,28 @@ final class EmulatedChunkServer {
         List<FenceResult> fenceResults =
                 command.getFencesList().stream().map(this::fenceReplica).toList();
         command.getDeletesList().forEach(this::deleteReplica);
-        command.getCopiesList().forEach(this::copyReplica);
+        
         sendChanges();
         if (!fenceResults.isEmpty()) {
             connection.sendMessage(ReportMessage.newBuilder()
                     .setFenceResults(FenceResults.newBuilder().addAllResults(fenceResults)));
         }
-        for (CopyReplica copy : command.getCopiesList()) {
-            connection.sendMessage(ReportMessage.newBuilder()
-                    .setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
-        }
+        command.getCopiesList().forEach(copy -> scheduleCopy(connection, copy));
+    }
+
+    /** A copy takes as long as at a chunk server's default {@code copy.rate}. A new term cancels it. */
+    private void scheduleCopy(EmulatedReportConnection connection, CopyReplica copy) {
+        LeaderTerm term = acceptedTerm;
+        long byteCount = copy.getExtent().getEndOffset() - copy.getExtent().getStartOffset();
+        long nowNanos = loop.getNanoTime();
+        copyBacklogEndNanos = Math.max(copyBacklogEndNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / COPY_BYTES_PER_SECOND;
+        loop.schedule(copyBacklogEndNanos - nowNanos, () -> {
+            if (term.equals(acceptedTerm)) {
+                copyReplica(copy);
+                sendChanges();
+                connection.sendMessage(ReportMessage.newBuilder().setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
+            }
+        });
     }
 
     private void sealReplica(SealReplica seal) {
@@ -196,7 +213,7 @@ final class EmulatedChunkServer {
 
     private void deleteReplica(DeleteReplica delete) {
         var chunkId = new ChunkId(delete.getFileId(), delete.getChunkIndex());
-        if (delete.getPipelineId() == 0
+        if (delete.getPipelineId() == PipelineIds.ANY_REPLICA
                 || delete.getPipelineId() == inventory.describeReplica(chunkId).getPipelineId()) {
             changeReplica(EmulatedInventory.createReport(chunkId, ReplicaState.REMOVED));
         } else {
@@ -208,7 +225,7 @@ final class EmulatedChunkServer {
         ReplicaReport.Builder replica = EmulatedInventory.createReport(
                         new ChunkId(copy.getFileId(), copy.getChunkIndex()), ReplicaState.SEALED)
                 .setVersion(copy.getVersion());
-        if (copy.getPipelineId() != 0) {
+        if (copy.getPipelineId() != PipelineIds.SEALED_COPY) {
             replica.setState(ReplicaState.UNSEALED)
                     .setPipelineId(copy.getPipelineId())
                     .setDurable(copy.getExtent());

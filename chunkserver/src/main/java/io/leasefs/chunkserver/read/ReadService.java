@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.read;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
@@ -118,7 +119,7 @@ public final class ReadService {
     }
 
     private static boolean matchesRequest(StoredReplica replica, ReadRequest request) {
-        if (request.getPipelineId() == 0) {
+        if (request.getPipelineId() == PipelineIds.MATCH_BY_VERSION) {
             return replica.getVersion() == request.getVersion();
         }
         return switch (replica) {

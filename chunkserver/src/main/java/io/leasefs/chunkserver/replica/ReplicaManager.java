@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.replica;
 
+import io.leasefs.protocol.PipelineIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -42,7 +43,7 @@ public final class ReplicaManager {
     private static final int RETURNED_REPLICAS_PER_STEP = 512;
     private static final long RETURN_STEP_INTERVAL_NANOS = 4_000_000;
 
-    /** Among replicas of one chunk, which an interrupted replacement or a returning disk leaves, the greatest is kept. */
+    /** An interrupted replacement or a returning disk leaves two replicas of one chunk. The greater in this order is kept. */
     private static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
                     replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
             .thenComparingLong(StoredReplica::getVersion)
@@ -98,7 +99,7 @@ public final class ReplicaManager {
     public CompletableFuture<FenceResult> fenceReplica(FenceReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
-            if (command.getPipelineId() == 0
+            if (command.getPipelineId() == PipelineIds.MATCH_BY_VERSION
                     && table.findReplica(chunkId) instanceof SealedReplica sealed
                     && sealed.getVersion() == command.getVersion()) {
                 return describeSealedReplica(sealed, describeFence(chunkId, command));
@@ -142,7 +143,7 @@ public final class ReplicaManager {
             StoredReplica replica = table.findReplica(chunkId);
             OpenReplica open = table.findOpenReplica(chunkId);
             boolean matches =
-                    command.getPipelineId() == 0 || (open != null && open.hasPipelineId(command.getPipelineId()));
+                    command.getPipelineId() == PipelineIds.ANY_REPLICA || (open != null && open.hasPipelineId(command.getPipelineId()));
             if (replica == null || !matches) {
                 table.publishChange(chunkId);
                 return completedFuture(null);
@@ -153,12 +154,12 @@ public final class ReplicaManager {
 
     /**
      * Replaces the chunk's replica, if any, with a complete copy. The copy is sealed to {@code extent} if its pipeline
-     * id is 0, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
+ * id is {@link PipelineIds#SEALED_COPY}, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
      */
     public CompletableFuture<Void> installCopy(UnsealedReplica copy, Progress extent) {
         ChunkId chunkId = copy.getChunkId();
         return operations.submitOperation(chunkId, () -> {
-            if (copy.getHeader().pipelineId() == 0) {
+            if (copy.getHeader().pipelineId() == PipelineIds.SEALED_COPY) {
                 return copy.sealReplica(extent.getStartOffset(), extent.getEndOffset())
                         .thenCompose(this::replaceReplica);
             }

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.report;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.pipeline.PipelineService;
@@ -140,7 +141,7 @@ public final class CommandProcessor {
 
     private void deleteReplica(DeleteReplica delete) {
         runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
-        if (delete.getPipelineId() == 0) {
+        if (delete.getPipelineId() == PipelineIds.ANY_REPLICA) {
             copier.cancelCopies(
                     copy -> copy.getFileId() == delete.getFileId() && copy.getChunkIndex() == delete.getChunkIndex());
         }

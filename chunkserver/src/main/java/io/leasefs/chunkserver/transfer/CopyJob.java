@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.transfer;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.PacketSequence;
@@ -56,7 +57,7 @@ final class CopyJob implements ReadListener, AppendListener {
         long extentBytes = extent.getEndOffset() - extent.getStartOffset();
         if (extent.getStartOffset() < 0
                 || extent.getEndOffset() < extent.getStartOffset()
-                || (extentBytes == 0 ? !isRecoveryCopy() : command.getSourcesCount() == 0)) {
+                || (extentBytes == 0 ? !isFencedCopy() : command.getSourcesCount() == 0)) {
             failCopy(LeaseFsException.createFailure(
                     ErrorCode.INVALID_ARGUMENT, "copy of chunk %s has an invalid extent or no source", chunkId));
             return;
@@ -148,7 +149,7 @@ final class CopyJob implements ReadListener, AppendListener {
         if (result.isDone()) {
             return;
         }
-        if (isRecoveryCopy()
+        if (isFencedCopy()
                 && nextOffset == extent.getFlushPoint()
                 && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
             appendFlushPacket();
@@ -172,7 +173,7 @@ final class CopyJob implements ReadListener, AppendListener {
         ReadRequest.Builder request = ReadRequest.newBuilder()
                 .setFileId(command.getFileId())
                 .setChunkIndex(source.hasChunkIndex() ? source.getChunkIndex() : command.getChunkIndex())
-                .setPipelineId(command.getIsPrefix() ? 0 : command.getPipelineId())
+                .setPipelineId(command.getIsPrefix() ? PipelineIds.MATCH_BY_VERSION : command.getPipelineId())
                 .setVersion(source.getVersion())
                 .setGrant(copier.grants.signCopyGrant(command.getFileId()))
                 .setOffset(nextOffset)
@@ -207,8 +208,8 @@ final class CopyJob implements ReadListener, AppendListener {
         DiskTasks.handleResult(copier.loop, replica.deleteReplica(), _ -> {}, getVolume()::reportError);
     }
 
-    private boolean isRecoveryCopy() {
-        return command.getPipelineId() != 0;
+    private boolean isFencedCopy() {
+        return command.getPipelineId() != PipelineIds.SEALED_COPY;
     }
 
     private int getReadLength() {

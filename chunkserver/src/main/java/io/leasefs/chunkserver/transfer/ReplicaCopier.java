@@ -21,10 +21,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Runs the copies that this server receives, a few at a time and at a bounded rate. Confined to the server's loop. */
+/** Runs the copies that this server receives. Together they get the configured rate. Confined to the server's loop. */
 public final class ReplicaCopier {
-    private static final int MAX_RUNNING_COUNT = 8;
-    private static final int MAX_COPY_COUNT = 4096;
+    /** The leader runs at most 16 copies per server. This bounds the buffers if it has given up on many slow ones. */
+ private static final int MAX_COPY_COUNT = 64;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
     final EventLoop loop;
@@ -36,8 +36,7 @@ public final class ReplicaCopier {
     final RateLimiter rateLimiter;
 
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
-    private final Deque<CopyJob> queuedJobs = new ArrayDeque<>();
-    private int runningCount;
+    
 
     public ReplicaCopier(
             EventLoop loop,
@@ -70,35 +69,19 @@ public final class ReplicaCopier {
         }
         jobsByCopyId.put(command.getCopyId(), job);
         DiskTasks.handleCompletion(loop, job.result, () -> jobsByCopyId.remove(command.getCopyId()));
-        // A lease recovery waits for its copy; repair does not.
-        if (command.getPipelineId() != 0) {
-            queuedJobs.addFirst(job);
-        } else {
-            queuedJobs.addLast(job);
-        }
-        startJobs();
-        return job.result;
+        job.startCopy();
+ return job.result;
     }
 
     /** Fails the matching copies, except those that are already being installed. */
     public void cancelCopies(Predicate<CopyReplica> filter) {
         for (CopyJob job : List.copyOf(jobsByCopyId.values())) {
             if (filter.test(job.command)) {
-                queuedJobs.remove(job);
+                
                 job.cancelCopy();
             }
         }
     }
 
-    private void startJobs() {
-        while (runningCount < MAX_RUNNING_COUNT && !queuedJobs.isEmpty()) {
-            CopyJob job = queuedJobs.remove();
-            runningCount++;
-            DiskTasks.handleCompletion(loop, job.result, () -> {
-                runningCount--;
-                loop.execute(this::startJobs);
-            });
-            job.startCopy();
-        }
-    }
+    
 }

@@ -246,7 +246,7 @@ final class ChunkRecovery {
 
         /**
          * Returns whether a copy may replace this member's replica: it is fenced, and too short or stale for {@code seal}.
-         * With three servers there is no other target.
+         * A cluster of three servers has no copy target but the members.
          */
         boolean isReplaceable(ChunkSeal seal, @Nullable Member bestSource) {
             return answer != null

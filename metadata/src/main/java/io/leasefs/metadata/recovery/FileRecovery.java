@@ -105,7 +105,7 @@ final class FileRecovery {
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
-            // Bytes that were never committed may become visible, so one disk must not hold their only copy.
+            // The close may make uncommitted bytes visible. It waits until at least two servers hold them.
             if (!acceptsLoss && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
                 isReplicated = false;
                 if (copies != null) {

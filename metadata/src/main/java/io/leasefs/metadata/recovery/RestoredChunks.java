@@ -1,5 +1,6 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.report.LeaderScope;
@@ -19,7 +20,7 @@ import java.util.List;
 final class RestoredChunks {
     private RestoredChunks() {}
 
-    /** Returns whether a raise of the generation started the recovery of {@code file}. Any other follows a grant. */
+    /** Returns whether a raise of the generation started the recovery of {@code file}. Otherwise the previous epoch is a lease grant of the same generation. */
     static boolean isRestored(FileInode file) {
         return IdAllocator.getEpochGeneration(file.epoch() - 1) < IdAllocator.getEpochGeneration(file.epoch());
     }
@@ -33,7 +34,7 @@ final class RestoredChunks {
         if (sealedReplicas.isEmpty()) {
             return new ChunkRecovery(scope, file.id(), file.epoch() - 1, chunk);
         }
-        AddChunk.Builder sealedChunk = AddChunk.newBuilder().setChunkIndex(chunk.getChunkIndex());
+        AddChunk.Builder sealedChunk = AddChunk.newBuilder().setChunkIndex(chunk.getChunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
         sealedReplicas.forEach(
                 replica -> sealedChunk.addMemberStorageIds(replica.stream().getStorageId()));
         return new ChunkRecovery(scope, file.id(), sealedReplicas.getFirst().getVersion(), sealedChunk.build());

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
@@ -98,8 +99,8 @@ final class ChunkReconciler {
             }
         }
         if (isViewComplete.getAsBoolean()) {
-            replicas.trackedReplicas().forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
-            replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
+            replicas.trackedReplicas().forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
+            replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
         }
     }
 
@@ -113,7 +114,10 @@ final class ChunkReconciler {
         }
     }
 
-    /** Deletes what a failed creation attempt left on a decommissioned server, because a chunk can stay open for days. */
+    /**
+ * Deletes the empty replicas of failed creation attempts from decommissioned servers. Otherwise they would stay until the
+ * chunk is sealed, which can take days, and the server would not be drained.
+ */
     private void removeUnmatchedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         long loggedPipelineId =
                 requireNonNull(file.findOpenChunk(chunkId.chunkIndex())).getPipelineId();
@@ -129,7 +133,7 @@ final class ChunkReconciler {
         if (isViewComplete.getAsBoolean()
                 && replica.getState() == ReplicaState.UNSEALED
                 && !replica.hasData()
-                && replica.report().getPipelineId() != 0
+                && replica.report().getPipelineId() != PipelineIds.ANY_REPLICA
                 && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
             deletes.requestDelete(replica.stream(), chunkId, replica.report().getPipelineId());
         }
@@ -170,12 +174,12 @@ final class ChunkReconciler {
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
         }
-        // A server that cannot store the seal, as on a full disk, would otherwise be sent it forever.
+        // Unsealed replicas are deleted too: a server with a full disk cannot store the seal, and would get it forever.
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
             if (retention.mayDelete(chunk, replica)) {
                 excessHolders.add(replica.stream());
             }
         }
-        excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, 0));
+        excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
     }
 }

@@ -106,8 +106,8 @@ final class CopyPlanner {
     }
 
     /**
-     * A chunk that was placed while only one failure domain responded gets a fourth replica in another. One of the first
-     * three is then the surplus.
+     * A chunk that was placed while only one failure domain responded gets a fourth replica in another domain. Repair
+     * then deletes one of the first three.
      */
     private boolean needsOtherDomain(List<ReportStream> holders) {
         return holders.size() >= Protocols.REPLICA_COUNT

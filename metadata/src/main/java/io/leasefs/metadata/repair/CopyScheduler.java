@@ -1,5 +1,7 @@
 package io.leasefs.metadata.repair;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.leasefs.protocol.PipelineIds;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
@@ -19,27 +21,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the source and target of each copy, and limits the number and byte rate of the copies that a server takes
- * part in, so that flushes keep most of its disks and network. A copy for a lease recovery blocks a file, so it has
- * a higher count limit and no rate limit. The cluster's {@link CopyWindow} holds back neither such a copy nor the
- * repair of a chunk that has only one source left.
+ * Chooses the source and the target of each copy, and limits how many copies run at once. A copy takes one slot on its
+ * source, one on its target and one in the cluster's {@link CopyWindow}. The leader limits no byte rate: each target
+ * shares its own {@code copy.rate} among its copies.
+ *
+ * <p>A fenced copy blocks a lease recovery or saves the rest of a chunk, so it may use further slots on a server. The
+ * window holds back neither such a copy nor the repair of a chunk that has only one source left.
  */
 public final class CopyScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
 
-    private static final int MAX_REPAIR_COPIES_PER_SERVER = 4;
-    private static final int MAX_COPIES_PER_SERVER = 16;
-
-    /** 50 MB/s per server, for what it sends and receives together. */
-    private static final long REPAIR_NANOS_PER_BYTE = 20;
-
-    private static final long REPAIR_BURST_NANOS = 250_000_000;
+    private static final int SLOTS_PER_SERVER = 4;
+ private static final int URGENT_SLOTS_PER_SERVER = 16;
     private static final long MIN_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long TIMEOUT_NANOS_PER_BYTE = 500;
 
     private final LeaderScope scope;
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectOpenHashMap<ServerBudget> budgetsByStorageId = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap usedSlotsByStorageId = new Long2IntOpenHashMap();
     private final CopyWindow window = new CopyWindow();
     private long nextWindowUpdateNanos;
     private long issuedCount;
@@ -61,14 +60,14 @@ public final class CopyScheduler {
         if (!attempts.isReady(scope.getNanos())) {
             return;
         }
-        boolean isRecovery = request.command().getPipelineId() != 0;
-        if (!isRecovery && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
+        boolean isUrgent = request.command().getPipelineId() != PipelineIds.SEALED_COPY;
+        if (!isUrgent && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
             return;
         }
         List<Source> sources = new ArrayList<>(request.sources());
         Collections.shuffle(sources, scope.loop().getRandom());
         Source firstSource = sources.stream()
-                .filter(source -> !isBusy(source.server(), isRecovery))
+                .filter(source -> !isBusy(source.server(), isUrgent))
                 .findFirst()
                 .orElse(null);
         if (firstSource == null) {
@@ -81,9 +80,9 @@ public final class CopyScheduler {
                         server -> scope.isLive(server.getStream())
                                 && !request.excludedServers().contains(server),
                         server -> attempts.hasFailedOn(server.getStorageId()),
-                        server -> isBusy(server, isRecovery),
+                        server -> isBusy(server, isUrgent),
                         scope.loop().getRandom());
-        if (target == null || isBusy(target, isRecovery)) {
+        if (target == null || isBusy(target, isUrgent)) {
             return;
         }
         Collections.swap(sources, 0, sources.indexOf(firstSource));
@@ -123,8 +122,8 @@ public final class CopyScheduler {
         copiesById.put(
                 command.getCopyId(),
                 new Copy(firstSource.server(), target.getStream(), deadlineNanos, attempts, callback));
-        chargeServer(firstSource.server(), byteCount);
-        chargeServer(target, byteCount);
+        usedSlotsByStorageId.addTo(firstSource.server().getStorageId(), 1);
+ usedSlotsByStorageId.addTo(target.getStorageId(), 1);
         target.recordAssignment();
         attempts.recordStart();
         issuedCount++;
@@ -155,7 +154,7 @@ public final class CopyScheduler {
         }
     }
 
-    /** Gives up the copies that timed out or whose target fell silent. One that still succeeds is a surplus. */
+    /** Gives up the copies that timed out or whose target fell silent. If such a copy still succeeds, repair deletes the surplus replica. */
     public void expireCopies() {
         List<Copy> expiredCopies = new ArrayList<>();
         for (var iterator = copiesById.values().iterator(); iterator.hasNext(); ) {
@@ -169,8 +168,8 @@ public final class CopyScheduler {
     }
 
     private void finishCopy(Copy copy, boolean isSuccess) {
-        getBudget(copy.source()).activeCopyCount--;
-        getBudget(copy.target().getServer()).activeCopyCount--;
+        usedSlotsByStorageId.addTo(copy.source().getStorageId(), -1);
+ usedSlotsByStorageId.addTo(copy.target().getStorageId(), -1);
         if (isSuccess) {
             copy.attempts().recordSuccess();
         } else {
@@ -179,25 +178,9 @@ public final class CopyScheduler {
         copy.callback().accept(isSuccess ? copy.target() : null);
     }
 
-    private boolean isBusy(ServerState server, boolean isRecovery) {
-        ServerBudget budget = getBudget(server);
-        if (isRecovery) {
-            return budget.activeCopyCount >= MAX_COPIES_PER_SERVER;
-        }
-        return budget.activeCopyCount >= MAX_REPAIR_COPIES_PER_SERVER
-                || budget.chargedUntilNanos > scope.getNanos() + REPAIR_BURST_NANOS;
-    }
-
-    private void chargeServer(ServerState server, long byteCount) {
-        ServerBudget budget = getBudget(server);
-        budget.activeCopyCount++;
-        budget.chargedUntilNanos =
-                Math.max(budget.chargedUntilNanos, scope.getNanos()) + byteCount * REPAIR_NANOS_PER_BYTE;
-    }
-
-    private ServerBudget getBudget(ServerState server) {
-        return budgetsByStorageId.computeIfAbsent(server.getStorageId(), _ -> new ServerBudget());
-    }
+    private boolean isBusy(ServerState server, boolean isUrgent) {
+        return usedSlotsByStorageId.get(server.getStorageId()) >= (isUrgent ? URGENT_SLOTS_PER_SERVER : SLOTS_PER_SERVER);
+ }
 
     private record Copy(
             ServerState source,
@@ -206,8 +189,5 @@ public final class CopyScheduler {
             CopyAttempts attempts,
             Consumer<@Nullable ReportStream> callback) {}
 
-    private static final class ServerBudget {
-        int activeCopyCount;
-        long chargedUntilNanos;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
@@ -14,9 +15,9 @@ import java.util.function.Consumer;
 /**
  * Sends delete commands, a bounded window per server, and remembers the unanswered ones.
  *
- * <p>Invariant: a replica with an unanswered delete licenses no other delete. Otherwise a delayed command and a
- * second choice of the surplus replica would leave two. The record therefore outlives the connection, until the
- * server's next stream has been live for long enough to report the old command's effect.
+ * <p>Invariant: a replica with an unanswered delete does not count among the three that allow another replica's deletion.
+ * Otherwise a delayed delete and a second delete on another server would leave two of four replicas. A pending delete is
+ * therefore remembered after its connection closes, until the server's next stream has been live for 5 s.
  */
 final class PendingDeletes {
     private static final int MAX_PENDING_PER_SERVER = 1024;
@@ -49,7 +50,7 @@ final class PendingDeletes {
     /**
      * Sends a delete, unless the server is silent, its window is full or the same command was sent recently.
      *
-     * @param pipelineId if nonzero, only an unsealed replica with this pipeline id is deleted
+     * @param pipelineId unless it is {@link PipelineIds#ANY_REPLICA}, only an unsealed replica with this pipeline id is deleted
      */
     void requestDelete(ReportStream stream, ChunkId chunkId, long pipelineId) {
         if (!stream.isResponsive()) {
@@ -68,18 +69,19 @@ final class PendingDeletes {
                 .setChunkIndex(chunkId.chunkIndex())
                 .setPipelineId(pipelineId);
         Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
-        // The delete of a live chunk's replica rests on the other replicas as they are now, so it must not wait.
+        // A delete for a live file relies on three other replicas that exist now, so it is sent at once.
         if (scope.replicas().isFileDeleted(chunkId.fileId())
                 ? scope.commands().addDeferredCommand(stream, appender)
                 : scope.commands().addCommand(stream, appender)) {
-            deletes.commands.put(chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != 0));
+            deletes.commands.put(chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != PipelineIds.ANY_REPLICA));
             issuedCount++;
         }
     }
 
     /**
-     * A late create can follow a deletion so closely that the removal is never reported. Its replica then turns stale.
-     * Only a copy can make a stale replica current, and on the same stream that runs after the delete.
+     * Ends a pending delete when the replica is reported as removed, or as stale on the stream that carried the delete. A
+     * delayed create can replace the deleted replica before the removal is reported, and the new replica then turns stale.
+     * Forgetting the delete is safe then: only a copy can make that replica current, and the server runs it after the delete.
      */
     void handleReport(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         ServerDeletes deletes = deletesByStorageId.get(stream.getStorageId());

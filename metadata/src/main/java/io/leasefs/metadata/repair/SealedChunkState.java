@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import io.leasefs.metadata.namespace.FileInode;
@@ -89,7 +90,7 @@ final class SealedChunkState {
         return CopyReplica.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
-                .setVersion(version)
+                .setVersion(version).setPipelineId(PipelineIds.SEALED_COPY)
                 .setExtent(Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset))
                 .build();
     }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import com.google.common.collect.HashMultimap;
@@ -38,7 +39,7 @@ final class UnknownReplicas {
         return replicaCount;
     }
 
-    /** Lets the chunks that have unknown replicas now lose those of earlier generations. */
+    /** Schedules the deletion of the currently reported unknown replicas whose version is of an earlier generation. */
     void scheduleDeletion() {
         deletableChunkIds.addAll(countsByChunk.keySet());
     }
@@ -62,7 +63,10 @@ final class UnknownReplicas {
         }
     }
 
-    /** A server has one replica per chunk id, so an append could not use the index of a chunk from a lost log. */
+    /**
+     * Raises the file's chunk count above a chunk that a lost part of the log issued. A server holds one replica per chunk
+     * id, so it would refuse to create a new chunk with that index.
+     */
     void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         if (file.hasEpochEnded(file.epoch()) && replicas.stream().anyMatch(this::isOfEarlierGeneration)) {
             scope.proposeEdit(
@@ -74,11 +78,11 @@ final class UnknownReplicas {
         }
     }
 
-    /** An id of the current generation may yet be issued, and a late delete would then hit a valid replica. */
+    /** Deletes only replicas of earlier generations. The log may still issue a chunk id of the current one. */
     private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         List<TrackedReplica> obsoleteReplicas =
                 replicas.stream().filter(this::isOfEarlierGeneration).toList();
-        obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, 0));
+        obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
         if (obsoleteReplicas.isEmpty()) {
             deletableChunkIds.remove(chunkId);
         }

@@ -1,5 +1,12 @@
 package io.leasefs.simulator.storage;
 
+import io.leasefs.client.simulation.SimulatedCluster;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicLong;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.chunkserver.ChunkServerSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.wire.AdminRequest;
@@ -33,6 +40,31 @@ class RepairTest extends StorageFixture {
         assertThat(getStatus().getStorage().getIssuedDeleteCount()).isPositive();
         assertThat(getStatus().getAlertsList()).isEmpty();
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    /** Simulated time. The only target must receive 32 MiB, which takes 640 ms at 50 MB/s. */
+    @ParameterizedTest
+    @CsvSource({"16, 1900, 2500", "1024, 0, 400"})
+    void repairRunsAtTheConfiguredCopyRate(long mebibytesPerSecond, long minMillis, long maxMillis) throws IOException {
+        ChunkServerSettings defaults = ChunkServerSettings.DEFAULT;
+        var settings = new ChunkServerSettings(defaults.scrubPeriod(), defaults.scrubBytesPerSecond(), mebibytesPerSecond << 20, defaults.writeBufferBytes(), defaults.maxSegmentBytes(), defaults.sliceReplicaCount());
+        var metadataSettings = new MetadataSettings(4 << 20, deadServerTimeout, deadServerTimeout, deadServerTimeout);
+        var smallCluster = SimulatedCluster.startCluster(1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withSettings(metadataSettings, settings));
+        smallCluster.createClient().writeFile(PATH, smallCluster.generateBytes(32 << 20));
+        smallCluster.runFor(PROMPT_TIMEOUT);
+        var firstCopyNanos = new AtomicLong();
+        smallCluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof ReportCommand command && command.getCopiesCount() > 0) {
+                firstCopyNanos.compareAndSet(0, smallCluster.getScheduler().getNanoTime());
+            }
+        });
+        SimulatedChunkServer server = smallCluster.getChunkServers().getFirst();
+
+        server.replaceDisks(server.getDisks());
+        server.startProcess();
+        smallCluster.waitUntil(() -> smallCluster.isFullyReplicated(PATH));
+
+        assertThat((smallCluster.getScheduler().getNanoTime() - firstCopyNanos.get()) / 1_000_000).isBetween(minMillis, maxMillis);
     }
 
     @Test
