@@ -132,7 +132,7 @@ public final class RandomizedRun {
         if (type == SimulatedDisk.Operation.Type.DELETE && operation.path().endsWith(".segment")) {
             statistics.countEvent("log store segment deletions");
         } else if (type == SimulatedDisk.Operation.Type.CREATE
-                && operation.path().endsWith("checkpoint.temporary")) {
+                && operation.path().matches(".*/checkpoint.*temporary")) {
             statistics.countEvent("log store checkpoint copies");
         }
     }

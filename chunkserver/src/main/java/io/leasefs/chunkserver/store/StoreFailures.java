@@ -16,7 +16,8 @@ public final class StoreFailures {
         }
         ErrorCode code = switch (error) {
             case DiskFullException _ -> ErrorCode.NO_SPACE;
-            case DamagedReplicaException _ -> ErrorCode.CHECKSUM_MISMATCH;
+            // A reader gives up once every replica fails its checksum, but waits for a disk that may return.
+            case DamagedReplicaException damage when damage.getCause() == null -> ErrorCode.CHECKSUM_MISMATCH;
             default -> ErrorCode.IO_ERROR;
         };
         return LeaseFsException.createFailure(code, "%s", error.getMessage());

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.repair.CopyAttempts;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.repair.CopyScheduler;
@@ -41,6 +42,13 @@ final class ChunkRecovery {
         chunkId = new ChunkId(fileId, chunk.getChunkIndex());
         pipelineId = chunk.getPipelineId();
         chunk.getMemberStorageIdsList().forEach(storageId -> members.add(new Member(storageId)));
+    }
+
+    /** Asks the {@code holders} of a sealed replica for its extent and last flush point. Those fences change nothing. */
+    static ChunkRecovery createSealedQuery(LeaderScope scope, ChunkId chunkId, long version, List<ReportStream> holders) {
+        AddChunk.Builder chunk = AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
+        holders.forEach(holder -> chunk.addMemberStorageIds(holder.getStorageId()));
+        return new ChunkRecovery(scope, chunkId.fileId(), version, chunk.build());
     }
 
     long getVersion() {

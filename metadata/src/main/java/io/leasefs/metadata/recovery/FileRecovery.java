@@ -1,5 +1,7 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static java.util.Objects.requireNonNull;
@@ -44,14 +46,16 @@ final class FileRecovery {
     private final long startNanos;
     private final boolean isRestored;
     private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
-    private @Nullable RecoveryDecision decision;
+    private final SealedFlushPointSearch sealedSearch;
+ private @Nullable RecoveryDecision decision;
     private boolean acceptsLoss;
     private boolean isEditInFlight;
 
     FileRecovery(LeaderScope scope, FileInode file) {
         this.scope = scope;
         this.file = file;
-        startNanos = scope.getNanos();
+        sealedSearch = new SealedFlushPointSearch(scope, file);
+ startNanos = scope.getNanos();
         isRestored = RestoredChunks.isRestored(file);
     }
 
@@ -59,7 +63,10 @@ final class FileRecovery {
         return file.epoch();
     }
 
-    void acceptLoss() {
+    void acceptLoss(String path) throws LeaseFsException {
+        if (isWaiting() && decideWithLoss() == null) {
+            throw LeaseFsException.create(ErrorCode.REPLICA_UNAVAILABLE, "%s", describeSearch(path));
+        }
         acceptsLoss = true;
     }
 
@@ -67,7 +74,9 @@ final class FileRecovery {
         ChunkRecovery chunk = chunksByIndex.get(answer.getChunkIndex());
         if (chunk != null) {
             chunk.recordAnswer(stream, answer);
-        }
+ } else {
+ sealedSearch.recordAnswer(answer);
+ }
     }
 
     void dropAnswer(ReportStream stream, int chunkIndex) {
@@ -97,9 +106,12 @@ final class FileRecovery {
         if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
             return;
         }
-        decision = RecoveryDecision.decideRecovery(
-                file.extents().getLength(), file.flushPoint(), listEvidence(), acceptsLoss);
-        if (!(decision instanceof CloseFile closeFile)) {
+        decision = RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), listEvidence(), false);
+        if (!(decision instanceof CloseFile) && decideWithLoss() == null) {
+            sealedSearch.advanceSearch();
+            return;
+        }
+        if (!((acceptsLoss ? decideWithLoss() : decision) instanceof CloseFile closeFile)) {
             return;
         }
         boolean isReplicated = true;
@@ -118,6 +130,16 @@ final class FileRecovery {
         }
     }
 
+    /** Returns how the file closes if its loss is accepted, or null until the last flush point of its sealed chunks is known. */
+    private @Nullable CloseFile decideWithLoss() {
+        long sealedLength = file.extents().getLength();
+        var closeFile = (CloseFile) RecoveryDecision.decideRecovery(sealedLength, file.flushPoint(), listEvidence(), true);
+        if (closeFile.length() >= Math.min(sealedLength, file.flushPoint())) {
+            return closeFile;
+        }
+        return sealedSearch.isFinished() ? new CloseFile(sealedSearch.getFlushPoint(), List.of()) : null;
+    }
+
     /** Leaves out each chunk of a restored file that no server has, because the lost log deleted it. */
     private List<ChunkEvidence> listEvidence() {
         return chunksByIndex.values().stream()
@@ -128,17 +150,15 @@ final class FileRecovery {
 
     /** Returns what {@link #acceptLoss} would keep of the file at {@code path}. The recovery must be waiting. */
     StuckRecovery previewDataLoss(String path) {
-        List<ChunkEvidence> evidence = listEvidence();
-        var closeFile = (CloseFile)
-                RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, true);
+        CloseFile closeFile = decideWithLoss();
         return StuckRecovery.newBuilder()
                 .setFileId(file.id())
                 .setPath(path)
-                .setAvailableLength(closeFile.length())
-                .setKnownFlushPoint(evidence.stream()
+                .setAvailableLength(closeFile == null ? 0 : closeFile.length())
+                .setKnownFlushPoint(listEvidence().stream()
                         .mapToLong(ChunkEvidence::findMaxFlushPoint)
                         .reduce(file.flushPoint(), Math::max))
-                .setCause(describeWait(path).getCause())
+                .setCause(closeFile == null ? describeSearch(path) : describeWait(path).getCause())
                 .build();
     }
 
@@ -184,6 +204,10 @@ final class FileRecovery {
                         "Restore the silent chunk servers, or run `leasefs admin declare-dead`. Otherwise "
                                 + acceptLoss);
         };
+    }
+
+    private String describeSearch(String path) {
+        return "%s cannot be closed until a holder of sealed chunk %d reports its last flush point.".formatted(path, sealedSearch.getChunkIndex());
     }
 
     boolean isWaiting() {

@@ -26,7 +26,8 @@ sealed interface RecoveryDecision {
      * Decides the final length and extents of a file.
      *
      * @param chunks the evidence for every open chunk, in index order
-     * @param acceptsLoss closes the file with the longest prefix that the present answers hold
+     * @param acceptsLoss closes the file at the greatest known flush point up to which the present answers hold every byte. If
+ * that is below {@code sealedLength}, the sealed chunks may hold a greater one.
      */
     static RecoveryDecision decideRecovery(
             long sealedLength, long loggedFlushPoint, List<ChunkEvidence> chunks, boolean acceptsLoss) {
@@ -54,7 +55,12 @@ sealed interface RecoveryDecision {
         if (coveredLength < length && !acceptsLoss) {
             return new BytesMissing(coveredLength, length);
         }
-        length = Math.min(length, coveredLength);
+        if (coveredLength < length) {
+            length = loggedFlushPoint <= coveredLength ? loggedFlushPoint : 0;
+            for (Progress extent : extents) {
+                length = extent.getFlushPoint() <= coveredLength ? Math.max(length, extent.getFlushPoint()) : length;
+            }
+        }
         return new CloseFile(length, assignExtents(sealedLength, length, chunks, extents));
     }
 

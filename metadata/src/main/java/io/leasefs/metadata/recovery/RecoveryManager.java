@@ -121,7 +121,7 @@ public final class RecoveryManager {
                     "%s is not in lease recovery",
                     scope.state().getNamespace().describeInode(file));
         }
-        recovery.acceptLoss();
+        recovery.acceptLoss(describeFile(file.id()));
         operatorCallbacks.merge(file.id(), callback, Consumer::andThen);
         readyFileIds.addItem(file.id());
     }

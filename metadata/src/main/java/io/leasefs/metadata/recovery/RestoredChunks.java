@@ -34,9 +34,7 @@ final class RestoredChunks {
         if (sealedReplicas.isEmpty()) {
             return new ChunkRecovery(scope, file.id(), file.epoch() - 1, chunk);
         }
-        AddChunk.Builder sealedChunk = AddChunk.newBuilder().setChunkIndex(chunk.getChunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
-        sealedReplicas.forEach(
-                replica -> sealedChunk.addMemberStorageIds(replica.stream().getStorageId()));
-        return new ChunkRecovery(scope, file.id(), sealedReplicas.getFirst().getVersion(), sealedChunk.build());
+        return ChunkRecovery.createSealedQuery(scope, new ChunkId(file.id(), chunk.getChunkIndex()), sealedReplicas.getFirst().getVersion(),
+                sealedReplicas.stream().map(TrackedReplica::stream).toList());
     }
 }

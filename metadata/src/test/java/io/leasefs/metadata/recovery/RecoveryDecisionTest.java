@@ -143,6 +143,14 @@ class RecoveryDecisionTest {
     }
 
     @Test
+    void acceptedLossEndsAtFlushPoint() {
+        var chunks = List.of(
+                createEvidence(0, true, createRestarted(0, 80, 60)), createEvidence(1, true, createContinuous(100, 200, 200)));
+
+        assertThat(decideRecovery(0, 0, chunks, true)).isEqualTo(new CloseFile(60, List.of(createSeal(0, 0, 60))));
+    }
+
+    @Test
     void acceptedLossUsesIncompleteAnswers() {
         var chunks = List.of(createEvidence(1, false, createRestarted(100, 160, 150)), createEvidence(2, false));
 

@@ -1,5 +1,6 @@
 package io.leasefs.simulator.scenario;
 
+import java.util.concurrent.CompletableFuture;
 import static io.leasefs.simulator.scenario.Messages.ACKNOWLEDGEMENT;
 import static io.leasefs.simulator.scenario.Messages.APPEND;
 import static io.leasefs.simulator.scenario.Messages.SEAL;
@@ -221,6 +222,23 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(listAlertKinds()).contains("recovery_data_missing");
         pipeline.getFirst().crashProcess();
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
+    }
+
+    @Test
+    void readWaitsThroughBriefOutageOfEveryHoldersDisk() throws IOException {
+        Recording recording = writeFile(PATH, 1000);
+        List<SimulatedDisk> disks = cluster.listSealedReplicaHolders(recording.getChunkId(0)).stream().map(ScenarioFixture::getDisk).toList();
+        AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        runForSeconds(1);
+        disks.forEach(disk -> disk.setFailed(true));
+
+        CompletableFuture<Integer> read = reader.read(0, ByteBuffer.allocate(1000));
+        runForSeconds(2);
+        assertThat(read).isNotDone();
+        disks.forEach(disk -> disk.setFailed(false));
+
+        assertThat(cluster.waitForResult(read)).isEqualTo(1000);
     }
 
     @Test

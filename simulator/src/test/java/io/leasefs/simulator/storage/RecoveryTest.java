@@ -1,5 +1,8 @@
 package io.leasefs.simulator.storage;
 
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.protocol.wire.MetadataRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +79,35 @@ class RecoveryTest extends StorageFixture {
         runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
         assertThat(cluster.isFileClosed(PATH)).isTrue();
         assertThat(client.readFile(PATH)).isEmpty();
+    }
+
+    @Test
+    void acceptedLossEndsAtTheLastFlushPointOfTheSealedChunks() throws IOException {
+        MessageRule heldSeals = cluster.getNetwork().holdMessages(
+                Envelope.matchMessage(MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
+        cluster.runFor(Duration.ofSeconds(1));
+        long flushPoint = writer.writeAndFlush(cluster.generateBytes(64 << 10));
+        heldSeals.removeRule();
+        cluster.runFor(Duration.ofSeconds(1));
+        // The first seal may predate the acknowledgement. The seal of a broken reserve then logs the flush point.
+        List<SimulatedChunkServer> lastPipeline = cluster.getPipeline(PATH);
+        cluster.getMembers(cluster.getFile(PATH).getOpenChunks().get(1)).stream()
+                .filter(server -> !lastPipeline.contains(server))
+                .findFirst()
+                .orElseThrow()
+                .restartProcess();
+        cluster.waitUntil(() -> cluster.getFile(PATH).flushPoint() == flushPoint);
+        writerClient.crashProcess();
+        for (SimulatedChunkServer server : lastPipeline) {
+            server.replaceDisks(server.getDisks());
+            server.startProcess();
+        }
+        cluster.runFor(deadServerTimeout.multipliedBy(2));
+        assertThat(cluster.getFile(PATH).extents().getLength()).isBetween(expectedBytes.length + 1L, flushPoint - 1);
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.leasefs.chunkserver.store.packet;
 
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
@@ -51,12 +54,13 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
                     offset);
         }
         long endOffset = Math.min(offset + length, extentEnd);
-        ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), () -> {});
+        var readError = new AtomicReference<@Nullable IOException>();
+ ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
         int startIndex = findPacket(buffer, range.startOffset(), offset);
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
-                    "replica of chunk %s has no intact packet at offset %d".formatted(chunkId, offset), null);
+                    "replica of chunk %s has no intact packet at offset %d".formatted(chunkId, offset), readError.get());
         }
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
@@ -124,11 +128,12 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
     }
 
     /** Reads a range. Unreadable blocks are returned as zeros, which fail verification, after a call of {@code errorListener}. */
-    ByteBuf readBuffer(long position, int lengthBytes, Runnable errorListener) throws IOException {
+    ByteBuf readBuffer(long position, int lengthBytes, Consumer<IOException> errorListener) throws IOException {
         ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
         try {
-            if (!tryRead(buffer, position, lengthBytes)) {
-                errorListener.run();
+            IOException error = tryRead(buffer, position, lengthBytes);
+ if (error != null) {
+ errorListener.accept(error);
                 readBlocks(buffer, position, lengthBytes);
             }
             return buffer;
@@ -144,22 +149,22 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         for (int index = 0; index < lengthBytes && failedCount < MAX_FAILED_BLOCK_COUNT; index = buffer.writerIndex()) {
             int blockBytes =
                     Math.min(lengthBytes - index, Disk.BLOCK_BYTES - (int) ((position + index) % Disk.BLOCK_BYTES));
-            failedCount += tryRead(buffer, position + index, blockBytes) ? 0 : 1;
+            failedCount += tryRead(buffer, position + index, blockBytes) == null ? 0 : 1;
             buffer.writeZero(index + blockBytes - buffer.writerIndex());
         }
     }
 
-    /** Appends to {@code buffer}, and returns false if the device cannot deliver the range. */
-    private boolean tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
+    /** Appends to {@code buffer}, and returns the error if the device cannot deliver the range. */
+ private @Nullable IOException tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
         ByteBuffer target = buffer.nioBuffer(buffer.writerIndex(), lengthBytes);
         try {
             file.readBytes(target, position);
         } catch (NoSuchFileException | ResourceLimitException e) {
             throw e;
-        } catch (IOException _) {
-            return false;
-        }
+        } catch (IOException e) {
+ return e;
+ }
         buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
-        return true;
+ return null;
     }
 }

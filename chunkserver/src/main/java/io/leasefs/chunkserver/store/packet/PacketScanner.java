@@ -42,7 +42,7 @@ final class PacketScanner {
         long position = builder.getPacketBytes();
         while (position < limitBytes) {
             int lengthBytes = (int) Math.min(limitBytes - position, BUFFER_BYTES);
-            ByteBuf buffer = reader.readBuffer(position, lengthBytes, () -> hasReadError = true);
+            ByteBuf buffer = reader.readBuffer(position, lengthBytes, _ -> hasReadError = true);
             try {
                 int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
                 position += scanBuffer(buffer, position, startLimit, reader.chunkId());
@@ -93,7 +93,7 @@ final class PacketScanner {
      */
     private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
         int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), MAX_PACKET_BYTES);
-        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, () -> hasReadError = true);
+        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, _ -> hasReadError = true);
         try {
             int byteCount = packet.writerIndex();
             boolean isCutShort = byteCount < Packets.HEADER_BYTES
