@@ -26,6 +26,13 @@ These choices come from reasoning about the protocol, not from measurements.
 | How does a deleted file's writer learn of it? | Its replicas are fenced at the highest version, without a complete view. | Deleting them: that waits for the view, and the writer would record into nothing meanwhile. |
 | How is a server picked? | Best of at most 64 samples, stopping at the second without a penalty. | A full scan is linear in the servers, and always finds the same least loaded one between two heartbeats. |
 
+## One limit on repair
+
+Repair had five limits: copies per server, more copies for a recovery, 50 MB/s per server at the leader, and on the target a
+queue of eight running copies and `copy.rate`. The leader's rate silently capped `copy.rate`, and the target's queue repeated
+the leader's count. Now the leader hands out slots, per server and per cluster, and only the target paces bytes. In simulated
+time, 32 MiB reach one target in 2 s at 16 MiB/s and in under 0.3 s at 1 GiB/s. At 50 MB/s they take 0.67 s. The price is that one source can serve four targets at their full rates. Its disk scheduler puts flushes first.
+
 ## Mistakes
 
 - The first version reconciled a chunk on every report. A fence that cannot store its version is answered by an

@@ -77,7 +77,7 @@ final class OpenFailureTest {
         setOpenFault(path -> path.equals("state") ? null : new IOException(path + ": Input/output error"));
 
         assertThat(fixture.head.readChunk(0, 0, VERSION, CHUNK_BYTES)).isEqualTo(ErrorCode.IO_ERROR);
- fixture.head.waitForState(0, ReplicaState.CORRUPT);
+        fixture.head.waitForState(0, ReplicaState.CORRUPT);
     }
 
     private void exhaustDescriptors() {

@@ -41,10 +41,10 @@ final class FaultBudget {
     }
 
     boolean hadDiskOutage(SimulatedChunkServer server) {
- return serversWithOutage.contains(server);
- }
+        return serversWithOutage.contains(server);
+    }
 
- int countDamagedServers() {
+    int countDamagedServers() {
         return damagedServers.size();
     }
 

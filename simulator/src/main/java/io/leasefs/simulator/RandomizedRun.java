@@ -1,6 +1,5 @@
 package io.leasefs.simulator;
 
-import io.leasefs.protocol.PipelineIds;
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.StoreType;
@@ -8,6 +7,7 @@ import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
@@ -152,7 +152,9 @@ public final class RandomizedRun {
                 statistics.addCount("command delete", command.getDeletesCount());
                 command.getCopiesList()
                         .forEach(copy -> statistics.countEvent(
-                                copy.getPipelineId() == PipelineIds.SEALED_COPY ? "command copy" : "command recovery copy"));
+                                copy.getPipelineId() == PipelineIds.SEALED_COPY
+                                        ? "command copy"
+                                        : "command recovery copy"));
             }
         });
     }

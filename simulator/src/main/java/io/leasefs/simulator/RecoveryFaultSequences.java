@@ -27,8 +27,8 @@ final class RecoveryFaultSequences {
     private final FaultInjector injector;
     private final FaultBudget budget;
 
-/** A held seal also holds back the renewals behind it. */
- private final boolean maySilenceClients;
+    /** A held seal also holds back the renewals behind it. */
+    private final boolean maySilenceClients;
 
     /** The members of each open chunk of the files whose writers these sequences have crashed. */
     private final Map<Long, List<List<SimulatedChunkServer>>> pipelinesByFileId = new HashMap<>();
@@ -36,8 +36,9 @@ final class RecoveryFaultSequences {
     private final Map<Envelope.StreamKey, CreateReplica> createsByStream = new HashMap<>();
     private int remainingInterruptionCount;
 
-    RecoveryFaultSequences(SimulatedCluster cluster, FaultInjector injector, FaultBudget budget, boolean maySilenceClients) {
- this.maySilenceClients = maySilenceClients;
+    RecoveryFaultSequences(
+            SimulatedCluster cluster, FaultInjector injector, FaultBudget budget, boolean maySilenceClients) {
+        this.maySilenceClients = maySilenceClients;
         this.cluster = cluster;
         this.injector = injector;
         this.budget = budget;
@@ -89,7 +90,7 @@ final class RecoveryFaultSequences {
                 member,
                 drawMillis(3_000, 25_000));
         if (maySilenceClients && scheduler.drawChance(0.7)) {
- // The resend commits in the next chunk, but the log never learns of the switch.
+            // The resend commits in the next chunk, but the log never learns of the switch.
             MessageRule heldSeals = cluster.getNetwork()
                     .holdMessages(Envelope.matchMessage(
                             MetadataRequest.class,

@@ -57,8 +57,8 @@ final class ReplicaDurabilityChecker {
     private final Map<Envelope.StreamKey, ReplicaHistory> historiesByStream = new HashMap<>();
     private long acceptedTerm;
 
-/** A disk that stalls during the start of its server is loaded after the full report. */
- private boolean hasOfflineDisk;
+    /** A disk that stalls during the start of its server is loaded after the full report. */
+    private boolean hasOfflineDisk;
 
     ReplicaDurabilityChecker(SimulatedChunkServer server, Predicate<SimulatedChunkServer> isDamaged) {
         this.server = server;
@@ -110,9 +110,9 @@ final class ReplicaDurabilityChecker {
                     (chunkId, state) -> getHistory(chunkId.fileId(), chunkId.chunkIndex()).isSealed |=
                             state == ReplicaState.SEALED);
             if (message.hasHello()) {
- hasOfflineDisk = message.getHello().getUsage().getFailedDisksCount() > 0;
- }
- if (message.getSlice().getIsLast() && !hasOfflineDisk) {
+                hasOfflineDisk = message.getHello().getUsage().getFailedDisksCount() > 0;
+            }
+            if (message.getSlice().getIsLast() && !hasOfflineDisk) {
                 historiesByChunk.forEach((chunkId, history) -> checkPresence(
                         chunkId, history, server.getReportedReplicas().containsKey(chunkId)));
             }

@@ -1,6 +1,5 @@
 package io.leasefs.simulator;
 
-import java.util.function.Predicate;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the replicas on the chunk servers with the committed files, without asking a metadata server. */
@@ -75,7 +75,8 @@ public final class ReplicaInspector {
                 }
             }
             if (cluster.getOptions().storeType() == StoreType.FILE
-                    && !server.isDestroyed() && !hadDiskOutage.test(server)
+                    && !server.isDestroyed()
+                    && !hadDiskOutage.test(server)
                     && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }

@@ -106,10 +106,10 @@ final class Workload {
     }
 
     FaultBudget getBudget() {
- return budget;
- }
+        return budget;
+    }
 
- RunStatistics getStatistics() {
+    RunStatistics getStatistics() {
         return statistics;
     }
 

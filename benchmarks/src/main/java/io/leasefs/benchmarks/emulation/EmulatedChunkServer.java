@@ -1,10 +1,9 @@
 package io.leasefs.benchmarks.emulation;
 
-import java.util.concurrent.TimeUnit;
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
@@ -34,6 +33,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +47,8 @@ final class EmulatedChunkServer {
     final int serverIndex;
     private static final long COPY_BYTES_PER_SECOND = 64 << 20;
 
- final EventLoop loop;
- private long copyBacklogEndNanos = Long.MIN_VALUE;
+    final EventLoop loop;
+    private long copyBacklogEndNanos = Long.MIN_VALUE;
     final Network network;
     final EmulatedInventory inventory;
     final CommandObserver observer;
@@ -156,7 +156,7 @@ final class EmulatedChunkServer {
         List<FenceResult> fenceResults =
                 command.getFencesList().stream().map(this::fenceReplica).toList();
         command.getDeletesList().forEach(this::deleteReplica);
-        
+
         sendChanges();
         if (!fenceResults.isEmpty()) {
             connection.sendMessage(ReportMessage.newBuilder()
@@ -170,12 +170,14 @@ final class EmulatedChunkServer {
         LeaderTerm term = acceptedTerm;
         long byteCount = copy.getExtent().getEndOffset() - copy.getExtent().getStartOffset();
         long nowNanos = loop.getNanoTime();
-        copyBacklogEndNanos = Math.max(copyBacklogEndNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / COPY_BYTES_PER_SECOND;
+        copyBacklogEndNanos =
+                Math.max(copyBacklogEndNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / COPY_BYTES_PER_SECOND;
         loop.schedule(copyBacklogEndNanos - nowNanos, () -> {
             if (term.equals(acceptedTerm)) {
                 copyReplica(copy);
                 sendChanges();
-                connection.sendMessage(ReportMessage.newBuilder().setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
+                connection.sendMessage(ReportMessage.newBuilder()
+                        .setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
             }
         });
     }

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.read;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
@@ -11,6 +10,7 @@ import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;

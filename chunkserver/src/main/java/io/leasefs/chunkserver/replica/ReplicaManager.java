@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.replica;
 
-import io.leasefs.protocol.PipelineIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.DeleteReplica;
@@ -142,8 +142,8 @@ public final class ReplicaManager {
         return operations.submitOperation(chunkId, () -> {
             StoredReplica replica = table.findReplica(chunkId);
             OpenReplica open = table.findOpenReplica(chunkId);
-            boolean matches =
-                    command.getPipelineId() == PipelineIds.ANY_REPLICA || (open != null && open.hasPipelineId(command.getPipelineId()));
+            boolean matches = command.getPipelineId() == PipelineIds.ANY_REPLICA
+                    || (open != null && open.hasPipelineId(command.getPipelineId()));
             if (replica == null || !matches) {
                 table.publishChange(chunkId);
                 return completedFuture(null);
@@ -154,7 +154,7 @@ public final class ReplicaManager {
 
     /**
      * Replaces the chunk's replica, if any, with a complete copy. The copy is sealed to {@code extent} if its pipeline
- * id is {@link PipelineIds#SEALED_COPY}, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
+     * id is {@link PipelineIds#SEALED_COPY}, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
      */
     public CompletableFuture<Void> installCopy(UnsealedReplica copy, Progress extent) {
         ChunkId chunkId = copy.getChunkId();

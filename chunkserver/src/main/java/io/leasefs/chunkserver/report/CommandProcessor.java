@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.report;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.pipeline.PipelineService;
@@ -10,6 +9,7 @@ import io.leasefs.chunkserver.transfer.Scrubber;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.DeleteReplica;

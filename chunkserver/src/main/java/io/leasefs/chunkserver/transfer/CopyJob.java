@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.transfer;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.PacketSequence;
@@ -10,6 +9,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.ReadListener;

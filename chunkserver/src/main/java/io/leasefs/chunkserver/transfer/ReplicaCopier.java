@@ -13,8 +13,6 @@ import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,8 @@ import java.util.function.Predicate;
 /** Runs the copies that this server receives. Together they get the configured rate. Confined to the server's loop. */
 public final class ReplicaCopier {
     /** The leader runs at most 16 copies per server. This bounds the buffers if it has given up on many slow ones. */
- private static final int MAX_COPY_COUNT = 64;
+    private static final int MAX_COPY_COUNT = 64;
+
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
     final EventLoop loop;
@@ -36,7 +35,6 @@ public final class ReplicaCopier {
     final RateLimiter rateLimiter;
 
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
-    
 
     public ReplicaCopier(
             EventLoop loop,
@@ -70,18 +68,16 @@ public final class ReplicaCopier {
         jobsByCopyId.put(command.getCopyId(), job);
         DiskTasks.handleCompletion(loop, job.result, () -> jobsByCopyId.remove(command.getCopyId()));
         job.startCopy();
- return job.result;
+        return job.result;
     }
 
     /** Fails the matching copies, except those that are already being installed. */
     public void cancelCopies(Predicate<CopyReplica> filter) {
         for (CopyJob job : List.copyOf(jobsByCopyId.values())) {
             if (filter.test(job.command)) {
-                
+
                 job.cancelCopy();
             }
         }
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.recovery;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.repair.CopyAttempts;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.repair.CopyScheduler;
@@ -10,6 +9,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
@@ -45,8 +45,10 @@ final class ChunkRecovery {
     }
 
     /** Asks the {@code holders} of a sealed replica for its extent and last flush point. Those fences change nothing. */
-    static ChunkRecovery createSealedQuery(LeaderScope scope, ChunkId chunkId, long version, List<ReportStream> holders) {
-        AddChunk.Builder chunk = AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
+    static ChunkRecovery createSealedQuery(
+            LeaderScope scope, ChunkId chunkId, long version, List<ReportStream> holders) {
+        AddChunk.Builder chunk =
+                AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
         holders.forEach(holder -> chunk.addMemberStorageIds(holder.getStorageId()));
         return new ChunkRecovery(scope, chunkId.fileId(), version, chunk.build());
     }

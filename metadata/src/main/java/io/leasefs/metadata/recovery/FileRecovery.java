@@ -1,7 +1,5 @@
 package io.leasefs.metadata.recovery;
 
-import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.wire.ErrorCode;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static java.util.Objects.requireNonNull;
@@ -17,9 +15,11 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkSeal;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -47,7 +47,7 @@ final class FileRecovery {
     private final boolean isRestored;
     private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
     private final SealedFlushPointSearch sealedSearch;
- private @Nullable RecoveryDecision decision;
+    private @Nullable RecoveryDecision decision;
     private boolean acceptsLoss;
     private boolean isEditInFlight;
 
@@ -55,7 +55,7 @@ final class FileRecovery {
         this.scope = scope;
         this.file = file;
         sealedSearch = new SealedFlushPointSearch(scope, file);
- startNanos = scope.getNanos();
+        startNanos = scope.getNanos();
         isRestored = RestoredChunks.isRestored(file);
     }
 
@@ -74,9 +74,9 @@ final class FileRecovery {
         ChunkRecovery chunk = chunksByIndex.get(answer.getChunkIndex());
         if (chunk != null) {
             chunk.recordAnswer(stream, answer);
- } else {
- sealedSearch.recordAnswer(answer);
- }
+        } else {
+            sealedSearch.recordAnswer(answer);
+        }
     }
 
     void dropAnswer(ReportStream stream, int chunkIndex) {
@@ -106,7 +106,8 @@ final class FileRecovery {
         if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
             return;
         }
-        decision = RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), listEvidence(), false);
+        decision =
+                RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), listEvidence(), false);
         if (!(decision instanceof CloseFile) && decideWithLoss() == null) {
             sealedSearch.advanceSearch();
             return;
@@ -133,7 +134,8 @@ final class FileRecovery {
     /** Returns how the file closes if its loss is accepted, or null until the last flush point of its sealed chunks is known. */
     private @Nullable CloseFile decideWithLoss() {
         long sealedLength = file.extents().getLength();
-        var closeFile = (CloseFile) RecoveryDecision.decideRecovery(sealedLength, file.flushPoint(), listEvidence(), true);
+        var closeFile =
+                (CloseFile) RecoveryDecision.decideRecovery(sealedLength, file.flushPoint(), listEvidence(), true);
         if (closeFile.length() >= Math.min(sealedLength, file.flushPoint())) {
             return closeFile;
         }
@@ -158,7 +160,10 @@ final class FileRecovery {
                 .setKnownFlushPoint(listEvidence().stream()
                         .mapToLong(ChunkEvidence::findMaxFlushPoint)
                         .reduce(file.flushPoint(), Math::max))
-                .setCause(closeFile == null ? describeSearch(path) : describeWait(path).getCause())
+                .setCause(
+                        closeFile == null
+                                ? describeSearch(path)
+                                : describeWait(path).getCause())
                 .build();
     }
 
@@ -207,7 +212,8 @@ final class FileRecovery {
     }
 
     private String describeSearch(String path) {
-        return "%s cannot be closed until a holder of sealed chunk %d reports its last flush point.".formatted(path, sealedSearch.getChunkIndex());
+        return "%s cannot be closed until a holder of sealed chunk %d reports its last flush point."
+                .formatted(path, sealedSearch.getChunkIndex());
     }
 
     boolean isWaiting() {

@@ -27,7 +27,7 @@ sealed interface RecoveryDecision {
      *
      * @param chunks the evidence for every open chunk, in index order
      * @param acceptsLoss closes the file at the greatest known flush point up to which the present answers hold every byte. If
- * that is below {@code sealedLength}, the sealed chunks may hold a greater one.
+     * that is below {@code sealedLength}, the sealed chunks may hold a greater one.
      */
     static RecoveryDecision decideRecovery(
             long sealedLength, long loggedFlushPoint, List<ChunkEvidence> chunks, boolean acceptsLoss) {

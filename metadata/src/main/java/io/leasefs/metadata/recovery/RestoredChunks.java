@@ -1,6 +1,5 @@
 package io.leasefs.metadata.recovery;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.report.LeaderScope;
@@ -34,7 +33,10 @@ final class RestoredChunks {
         if (sealedReplicas.isEmpty()) {
             return new ChunkRecovery(scope, file.id(), file.epoch() - 1, chunk);
         }
-        return ChunkRecovery.createSealedQuery(scope, new ChunkId(file.id(), chunk.getChunkIndex()), sealedReplicas.getFirst().getVersion(),
+        return ChunkRecovery.createSealedQuery(
+                scope,
+                new ChunkId(file.id(), chunk.getChunkIndex()),
+                sealedReplicas.getFirst().getVersion(),
                 sealedReplicas.stream().map(TrackedReplica::stream).toList());
     }
 }

@@ -1,10 +1,11 @@
 package io.leasefs.metadata.recovery;
 
-import org.jspecify.annotations.Nullable;
-import io.leasefs.protocol.wire.FenceResult;
-import io.leasefs.protocol.ChunkId;
-import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.FenceResult;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the last flush point within the sealed chunks of a file, which only their packets record. A file ends there if an
  * operator accepts the loss of every later flush point. It asks the holders of one chunk at a time, from the last one on.
@@ -45,7 +46,9 @@ final class SealedFlushPointSearch {
             return;
         }
         // A recovery may have cut the chunk after its replicas were sealed. Its end is then a flush point.
-        flushPoint = answer.getDurable().getEndOffset() > endOffset ? endOffset : answer.getDurable().getFlushPoint();
+        flushPoint = answer.getDurable().getEndOffset() > endOffset
+                ? endOffset
+                : answer.getDurable().getFlushPoint();
         endOffset = file.extents().getStartOffset(answer.getChunkIndex());
         query = null;
     }
@@ -57,8 +60,12 @@ final class SealedFlushPointSearch {
         if (query == null || !query.expectsAnswer(ANSWER_TIMEOUT_NANOS)) {
             int chunkIndex = getChunkIndex();
             query = ChunkRecovery.createSealedQuery(
-                    scope, new ChunkId(file.id(), chunkIndex), file.extents().getVersion(chunkIndex),
-                    scope.replicas().getReplicas(new ChunkId(file.id(), chunkIndex)).sealedHolders());
+                    scope,
+                    new ChunkId(file.id(), chunkIndex),
+                    file.extents().getVersion(chunkIndex),
+                    scope.replicas()
+                            .getReplicas(new ChunkId(file.id(), chunkIndex))
+                            .sealedHolders());
         }
         query.fenceMembers();
     }

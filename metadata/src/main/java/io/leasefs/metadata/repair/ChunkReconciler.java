@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.SealReplica;
 import java.util.ArrayList;
@@ -99,7 +99,8 @@ final class ChunkReconciler {
             }
         }
         if (isViewComplete.getAsBoolean()) {
-            replicas.trackedReplicas().forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
+            replicas.trackedReplicas()
+                    .forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
             replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
         }
     }
@@ -115,9 +116,9 @@ final class ChunkReconciler {
     }
 
     /**
- * Deletes the empty replicas of failed creation attempts from decommissioned servers. Otherwise they would stay until the
- * chunk is sealed, which can take days, and the server would not be drained.
- */
+     * Deletes the empty replicas of failed creation attempts from decommissioned servers. Otherwise they would stay until the
+     * chunk is sealed, which can take days, and the server would not be drained.
+     */
     private void removeUnmatchedReplicas(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         long loggedPipelineId =
                 requireNonNull(file.findOpenChunk(chunkId.chunkIndex())).getPipelineId();

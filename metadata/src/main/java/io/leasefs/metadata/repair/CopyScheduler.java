@@ -1,17 +1,16 @@
 package io.leasefs.metadata.repair;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import io.leasefs.protocol.PipelineIds;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class CopyScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
 
     private static final int SLOTS_PER_SERVER = 4;
- private static final int URGENT_SLOTS_PER_SERVER = 16;
+    private static final int URGENT_SLOTS_PER_SERVER = 16;
     private static final long MIN_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long TIMEOUT_NANOS_PER_BYTE = 500;
 
@@ -123,7 +122,7 @@ public final class CopyScheduler {
                 command.getCopyId(),
                 new Copy(firstSource.server(), target.getStream(), deadlineNanos, attempts, callback));
         usedSlotsByStorageId.addTo(firstSource.server().getStorageId(), 1);
- usedSlotsByStorageId.addTo(target.getStorageId(), 1);
+        usedSlotsByStorageId.addTo(target.getStorageId(), 1);
         target.recordAssignment();
         attempts.recordStart();
         issuedCount++;
@@ -169,7 +168,7 @@ public final class CopyScheduler {
 
     private void finishCopy(Copy copy, boolean isSuccess) {
         usedSlotsByStorageId.addTo(copy.source().getStorageId(), -1);
- usedSlotsByStorageId.addTo(copy.target().getStorageId(), -1);
+        usedSlotsByStorageId.addTo(copy.target().getStorageId(), -1);
         if (isSuccess) {
             copy.attempts().recordSuccess();
         } else {
@@ -179,8 +178,9 @@ public final class CopyScheduler {
     }
 
     private boolean isBusy(ServerState server, boolean isUrgent) {
-        return usedSlotsByStorageId.get(server.getStorageId()) >= (isUrgent ? URGENT_SLOTS_PER_SERVER : SLOTS_PER_SERVER);
- }
+        return usedSlotsByStorageId.get(server.getStorageId())
+                >= (isUrgent ? URGENT_SLOTS_PER_SERVER : SLOTS_PER_SERVER);
+    }
 
     private record Copy(
             ServerState source,
@@ -188,6 +188,4 @@ public final class CopyScheduler {
             long deadlineNanos,
             CopyAttempts attempts,
             Consumer<@Nullable ReportStream> callback) {}
-
-    
 }

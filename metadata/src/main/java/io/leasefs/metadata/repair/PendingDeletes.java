@@ -1,9 +1,9 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -73,7 +73,8 @@ final class PendingDeletes {
         if (scope.replicas().isFileDeleted(chunkId.fileId())
                 ? scope.commands().addDeferredCommand(stream, appender)
                 : scope.commands().addCommand(stream, appender)) {
-            deletes.commands.put(chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != PipelineIds.ANY_REPLICA));
+            deletes.commands.put(
+                    chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != PipelineIds.ANY_REPLICA));
             issuedCount++;
         }
     }

@@ -138,7 +138,8 @@ public final class RepairManager implements LocationSweeper.FindingListener {
 
     @Override
     public void onChunkFound(ChunkId chunkId, int missingCount) {
-        // After the loss of a rack most chunks do not fit in the queue. Those are counted, and a later sweep finds them again.
+        // After the loss of a rack most chunks do not fit in the queue. Those are counted, and a later sweep finds them
+        // again.
         if (queue.findEntry(chunkId) == null
                 && (missingCount <= 0 || !queue.countOverflowIfFull(Protocols.REPLICA_COUNT - missingCount))) {
             reconcileChunk(chunkId);

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import io.leasefs.metadata.namespace.FileInode;
@@ -8,6 +7,7 @@ import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.Progress;
@@ -90,7 +90,8 @@ final class SealedChunkState {
         return CopyReplica.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
-                .setVersion(version).setPipelineId(PipelineIds.SEALED_COPY)
+                .setVersion(version)
+                .setPipelineId(PipelineIds.SEALED_COPY)
                 .setExtent(Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset))
                 .build();
     }

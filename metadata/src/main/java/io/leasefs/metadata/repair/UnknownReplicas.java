@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import com.google.common.collect.HashMultimap;
@@ -12,6 +11,7 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashSet;

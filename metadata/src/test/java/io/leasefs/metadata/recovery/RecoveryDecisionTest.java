@@ -145,7 +145,8 @@ class RecoveryDecisionTest {
     @Test
     void acceptedLossEndsAtFlushPoint() {
         var chunks = List.of(
-                createEvidence(0, true, createRestarted(0, 80, 60)), createEvidence(1, true, createContinuous(100, 200, 200)));
+                createEvidence(0, true, createRestarted(0, 80, 60)),
+                createEvidence(1, true, createContinuous(100, 200, 200)));
 
         assertThat(decideRecovery(0, 0, chunks, true)).isEqualTo(new CloseFile(60, List.of(createSeal(0, 0, 60))));
     }

@@ -1,6 +1,5 @@
 package io.leasefs.simulator.scenario;
 
-import java.util.concurrent.CompletableFuture;
 import static io.leasefs.simulator.scenario.Messages.ACKNOWLEDGEMENT;
 import static io.leasefs.simulator.scenario.Messages.APPEND;
 import static io.leasefs.simulator.scenario.Messages.SEAL;
@@ -26,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,7 +227,9 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     @Test
     void readWaitsThroughBriefOutageOfEveryHoldersDisk() throws IOException {
         Recording recording = writeFile(PATH, 1000);
-        List<SimulatedDisk> disks = cluster.listSealedReplicaHolders(recording.getChunkId(0)).stream().map(ScenarioFixture::getDisk).toList();
+        List<SimulatedDisk> disks = cluster.listSealedReplicaHolders(recording.getChunkId(0)).stream()
+                .map(ScenarioFixture::getDisk)
+                .toList();
         AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
         cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
         runForSeconds(1);

@@ -1,8 +1,5 @@
 package io.leasefs.simulator.storage;
 
-import io.leasefs.testkit.MessageRule;
-import io.leasefs.testkit.Envelope;
-import io.leasefs.protocol.wire.MetadataRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,9 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
@@ -83,10 +83,11 @@ class RecoveryTest extends StorageFixture {
 
     @Test
     void acceptedLossEndsAtTheLastFlushPointOfTheSealedChunks() throws IOException {
-        MessageRule heldSeals = cluster.getNetwork().holdMessages(
-                Envelope.matchMessage(MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
+        MessageRule heldSeals = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(
+                        MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
         cluster.runFor(Duration.ofSeconds(1));
-        long flushPoint = writer.writeAndFlush(cluster.generateBytes(64 << 10));
+        long flushPoint = writer.writeAndFlush(cluster.generateBytes(100_000));
         heldSeals.removeRule();
         cluster.runFor(Duration.ofSeconds(1));
         // The first seal may predate the acknowledgement. The seal of a broken reserve then logs the flush point.
@@ -99,6 +100,7 @@ class RecoveryTest extends StorageFixture {
         cluster.waitUntil(() -> cluster.getFile(PATH).flushPoint() == flushPoint);
         writerClient.crashProcess();
         for (SimulatedChunkServer server : lastPipeline) {
+            cluster.runFor(Duration.ofSeconds(2));
             server.replaceDisks(server.getDisks());
             server.startProcess();
         }

@@ -1,25 +1,25 @@
 package io.leasefs.simulator.storage;
 
-import io.leasefs.client.simulation.SimulatedCluster;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicLong;
-import io.leasefs.testkit.servers.ClusterOptions;
-import io.leasefs.metadata.config.MetadataSettings;
-import io.leasefs.chunkserver.ChunkServerSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairTest extends StorageFixture {
     private static final Duration PROMPT_TIMEOUT = Duration.ofSeconds(5);
@@ -42,14 +42,21 @@ class RepairTest extends StorageFixture {
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
-    /** Simulated time. The only target must receive 32 MiB, which takes 640 ms at 50 MB/s. */
+    /** The only target must receive 32 MiB. The times are simulated. */
     @ParameterizedTest
-    @CsvSource({"16, 1900, 2500", "1024, 0, 400"})
+    @CsvSource({"16, 1900, 2500", "1024, 0, 300"})
     void repairRunsAtTheConfiguredCopyRate(long mebibytesPerSecond, long minMillis, long maxMillis) throws IOException {
         ChunkServerSettings defaults = ChunkServerSettings.DEFAULT;
-        var settings = new ChunkServerSettings(defaults.scrubPeriod(), defaults.scrubBytesPerSecond(), mebibytesPerSecond << 20, defaults.writeBufferBytes(), defaults.maxSegmentBytes(), defaults.sliceReplicaCount());
+        var settings = new ChunkServerSettings(
+                defaults.scrubPeriod(),
+                defaults.scrubBytesPerSecond(),
+                mebibytesPerSecond << 20,
+                defaults.writeBufferBytes(),
+                defaults.maxSegmentBytes(),
+                defaults.sliceReplicaCount());
         var metadataSettings = new MetadataSettings(4 << 20, deadServerTimeout, deadServerTimeout, deadServerTimeout);
-        var smallCluster = SimulatedCluster.startCluster(1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withSettings(metadataSettings, settings));
+        var smallCluster = SimulatedCluster.startCluster(
+                1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withSettings(metadataSettings, settings));
         smallCluster.createClient().writeFile(PATH, smallCluster.generateBytes(32 << 20));
         smallCluster.runFor(PROMPT_TIMEOUT);
         var firstCopyNanos = new AtomicLong();
@@ -64,7 +71,8 @@ class RepairTest extends StorageFixture {
         server.startProcess();
         smallCluster.waitUntil(() -> smallCluster.isFullyReplicated(PATH));
 
-        assertThat((smallCluster.getScheduler().getNanoTime() - firstCopyNanos.get()) / 1_000_000).isBetween(minMillis, maxMillis);
+        assertThat((smallCluster.getScheduler().getNanoTime() - firstCopyNanos.get()) / 1_000_000)
+                .isBetween(minMillis, maxMillis);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.leasefs.testkit.servers;
 
-import io.leasefs.protocol.PipelineIds;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import com.google.common.collect.HashMultimap;
@@ -9,6 +8,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.DeleteReplica;
@@ -155,14 +155,16 @@ final class CompleteViewChecker {
         AddChunk openChunk = file.findOpenChunk(chunkIndex);
         if (openChunk != null) {
             checkInvariant(
-                    deletion.getPipelineId() != PipelineIds.ANY_REPLICA && deletion.getPipelineId() != openChunk.getPipelineId(),
+                    deletion.getPipelineId() != PipelineIds.ANY_REPLICA
+                            && deletion.getPipelineId() != openChunk.getPipelineId(),
                     NAME,
                     "chunk %d is open in %s",
                     chunkIndex,
                     envelope);
         } else if (chunkIndex < file.chunkCount()
                 && !file.extents().isEmpty(chunkIndex)
-                && (deletion.getPipelineId() == PipelineIds.ANY_REPLICA || loggedPipelineIds.contains(deletion.getPipelineId()))) {
+                && (deletion.getPipelineId() == PipelineIds.ANY_REPLICA
+                        || loggedPipelineIds.contains(deletion.getPipelineId()))) {
             var otherHolders = new TreeSet<>(reports.getHolders(file.id(), chunkIndex));
             // A command on the half-open connection of a wiped server does not reach the server that took its name.
             String name = envelope.destination().getName();

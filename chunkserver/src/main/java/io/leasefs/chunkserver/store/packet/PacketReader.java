@@ -1,8 +1,5 @@
 package io.leasefs.chunkserver.store.packet;
 
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
@@ -17,6 +14,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
 public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId) implements Closeable {
@@ -55,12 +55,13 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
         long endOffset = Math.min(offset + length, extentEnd);
         var readError = new AtomicReference<@Nullable IOException>();
- ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
+        ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
         int startIndex = findPacket(buffer, range.startOffset(), offset);
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
-                    "replica of chunk %s has no intact packet at offset %d".formatted(chunkId, offset), readError.get());
+                    "replica of chunk %s has no intact packet at offset %d".formatted(chunkId, offset),
+                    readError.get());
         }
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
@@ -132,8 +133,8 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
         try {
             IOException error = tryRead(buffer, position, lengthBytes);
- if (error != null) {
- errorListener.accept(error);
+            if (error != null) {
+                errorListener.accept(error);
                 readBlocks(buffer, position, lengthBytes);
             }
             return buffer;
@@ -155,16 +156,16 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
     }
 
     /** Appends to {@code buffer}, and returns the error if the device cannot deliver the range. */
- private @Nullable IOException tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
+    private @Nullable IOException tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
         ByteBuffer target = buffer.nioBuffer(buffer.writerIndex(), lengthBytes);
         try {
             file.readBytes(target, position);
         } catch (NoSuchFileException | ResourceLimitException e) {
             throw e;
         } catch (IOException e) {
- return e;
- }
+            return e;
+        }
         buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
- return null;
+        return null;
     }
 }
