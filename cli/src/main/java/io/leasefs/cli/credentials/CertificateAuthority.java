@@ -2,7 +2,7 @@ package io.leasefs.cli.credentials;
 
 import com.google.common.net.InetAddresses;
 import io.leasefs.protocol.config.PropertiesFile;
-import io.leasefs.protocol.credentials.Certificates;
+import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.NodeRole;
 import java.io.IOException;
 import java.io.StringReader;

@@ -2,6 +2,7 @@ package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.liveness.DomainMaintenance;
+import io.leasefs.metadata.liveness.PositionAnnouncer;
 import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -16,7 +17,6 @@ import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerDirectory;
-import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes log and report events to the storage components of one term and generation. */
 final class StorageLeader implements ReportListener {
-    private static final long POSITION_INTERVAL_NANOS = 1_000_000_000;
 
     private final LeaderContext context;
     private final LocationSweeper sweeper;
@@ -55,7 +54,7 @@ final class StorageLeader implements ReportListener {
     private final long chunkSizeBytes;
     private final Decommissions decommissions;
     private final DomainMaintenance maintenance;
-    private long nextAnnouncementNanos;
+    private final PositionAnnouncer announcer;
 
     StorageLeader(
             LeaderContext context,
@@ -89,6 +88,7 @@ final class StorageLeader implements ReportListener {
         adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
         chunkSizeBytes = settings.chunkSizeBytes();
 
+        announcer = new PositionAnnouncer(scope);
         decommissions = new Decommissions(scope);
         maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
@@ -135,7 +135,7 @@ final class StorageLeader implements ReportListener {
             sweeper.setListener(repair);
             sweeper.startPendingSweep();
         }
-        announcePosition();
+        announcer.runPeriodicWork();
         maintenance.runPeriodicWork();
         decommissions.notifyServers(maintenance);
         copies.expireCopies();
@@ -200,7 +200,7 @@ final class StorageLeader implements ReportListener {
 
     @Override
     public void onStreamOpened(ReportStream stream) {
-        scope.commands().sendPosition(stream);
+        announcer.addStream(stream);
     }
 
     @Override
@@ -274,23 +274,5 @@ final class StorageLeader implements ReportListener {
     @Override
     public void onCopyResult(CopyResult result) {
         copies.handleResult(result);
-    }
-
-    /**
-     * Tells the chunk servers how far the log has grown, so that they notice a later leader that lacks those entries,
-     * and repeats the term for those that have not accepted it.
-     */
-    private void announcePosition() {
-        if (scope.getNanos() < nextAnnouncementNanos) {
-            return;
-        }
-        nextAnnouncementNanos = scope.getNanos() + POSITION_INTERVAL_NANOS;
-        for (ServerState server : scope.directory().getServers()) {
-            if (server.isResponsive() && !server.getStream().hasAcceptedTerm(scope.term())) {
-                scope.commands().sendPosition(server.getStream());
-            } else {
-                scope.commands().addDeferredCommand(server.getStream(), _ -> {});
-            }
-        }
     }
 }

@@ -1,11 +1,10 @@
 package io.leasefs.protocol.config;
 
-import io.leasefs.protocol.security.Token;
 import java.io.IOException;
 
 /** A configuration file is unreadable or invalid. The message names the file, and the key if there is one. */
 public final class ConfigException extends IOException {
     public ConfigException(String message) {
-        super(Token.redactTokens(message));
+        super(TokenRedactor.redactTokens(message));
     }
 }

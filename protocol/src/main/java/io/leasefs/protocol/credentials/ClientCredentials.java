@@ -2,6 +2,7 @@ package io.leasefs.protocol.credentials;
 
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.TransportSecurity;
 import java.util.List;

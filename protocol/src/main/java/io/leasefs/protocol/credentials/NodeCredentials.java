@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.GrantSigner;
 import io.leasefs.protocol.security.NodeRole;

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.TokenRedactor;
 import io.leasefs.protocol.wire.RedeemedAccess;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -22,14 +23,9 @@ public final class Token {
 
     public static final int HASH_BYTES = 32;
 
-    private static final String PREFIX = "leasefs_";
+    private static final String PREFIX = TokenRedactor.TOKEN_PREFIX;
     private static final int SECRET_BYTES = 32;
     private static final Pattern SYNTAX = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
-
-    /** Matches a truncated token too. */
-    private static final Pattern REDACTED_SYNTAX = Pattern.compile(PREFIX + "[0-9a-f]{16,}");
-
-    private static final String REDACTED_TEXT = PREFIX + "[redacted]";
 
     private final ByteString bytes;
 
@@ -75,7 +71,7 @@ public final class Token {
 
     /** Replaces every token in {@code text}, for messages that quote a user's input. */
     public static String redactTokens(String text) {
-        return REDACTED_SYNTAX.matcher(text).replaceAll(REDACTED_TEXT);
+        return TokenRedactor.redactTokens(text);
     }
 
     /** Returns the SHA-256 hash of a token's bytes, which identifies it and is not secret. */
@@ -110,6 +106,6 @@ public final class Token {
 
     @Override
     public String toString() {
-        return bytes.isEmpty() ? "none" : REDACTED_TEXT;
+        return bytes.isEmpty() ? "none" : TokenRedactor.REDACTED_TEXT;
     }
 }

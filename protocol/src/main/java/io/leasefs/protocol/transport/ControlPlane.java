@@ -7,7 +7,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.NettySslContextChannelCredentials;
@@ -209,10 +208,7 @@ final class ControlPlane implements AutoCloseable {
                 ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
                 : NettyChannelBuilder.forAddress(socketAddress, credentials);
         Sockets.setOptions(builder::withOption);
-        // Otherwise each channel searches every jar for OpenCensus, which is over a third of the cost of a connection
-        // attempt.
-        InternalNettyChannelBuilder.setStatsEnabled(builder, false);
-        InternalNettyChannelBuilder.setTracingEnabled(builder, false);
+        GrpcInternals.disableCensus(builder);
         return builder.channelFactory(security::createClientChannel)
                 .overrideAuthority(NodeRole.METADATA_SERVER.getDnsName())
                 .eventLoopGroup(group)

@@ -8,6 +8,8 @@ import io.netty.util.internal.logging.Slf4JLoggerFactory;
 /**
  * Moves gRPC's dump of HTTP/2 frames, which contain tokens, from SLF4J to {@code java.util.logging}, where gRPC's other
  * messages go. It is logged at DEBUG, the level of an application that has not configured Logback.
+ *
+ * <p>This is the only use of Netty's internal API. {@code LibraryInternalsTest} names the version that it was checked against.
  */
 final class FrameLogRedirector extends InternalLoggerFactory {
     private final Slf4JLoggerFactory delegate;

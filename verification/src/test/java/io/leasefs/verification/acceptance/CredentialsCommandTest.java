@@ -8,7 +8,7 @@ import com.google.common.net.HostAndPort;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.credentials.CredentialsDirectory;
-import io.leasefs.protocol.credentials.Certificates;
+import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.security.Token;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.leasefs.verification.architecture;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -32,9 +33,9 @@ class ModuleBoundaryTest {
             + String.join(
                     "|",
                     "cli|http|gateway|monitoring",
-                    "protocol\\.(transport|config|credentials|security\\.Token)",
+                    "protocol\\.(transport|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
-                    "metadata\\.(raft|MetadataNode)",
+                    "metadata\\.(raft|audit\\.(AuditFiles|FileAuditLog)|MetadataNode)",
                     "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
             + ")([.$].*)?");
 
@@ -57,6 +58,36 @@ class ModuleBoundaryTest {
     }
 
     @Test
+    void packagesFormNoCycle() {
+        JavaClasses classes = new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .withImportOption(location -> !location.contains("-tests.jar"))
+                .importPackages("io.leasefs");
+        slices().matching("io.leasefs.(**)").should().beFreeOfCycles().check(classes);
+    }
+
+    @Test
+    void onlyAdaptersUseLibraryInternals() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(GrpcInternals|FrameLogRedirector)")
+                .and()
+                .resideOutsideOfPackage("..wire..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.(grpc|netty)\\.(.*\\.)?(internal\\.|Internal).*")
+                .check(PRODUCT_CLASSES);
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("RaftInternals")
+                .should()
+                .callMethodWhere(DescribedPredicate.describe(
+                        "it opens a private member",
+                        call -> call.getName().matches("setAccessible|trySetAccessible|privateLookupIn")))
+                .check(PRODUCT_CLASSES);
+    }
+
+    @Test
     void onlyRaftPackageUsesJraft() {
         noClasses()
                 .that()
@@ -70,7 +101,7 @@ class ModuleBoundaryTest {
     @Test
     void protocolLogicUsesNoSockets() {
         assertNoAccess(
-                "(io\\.netty\\.(channel|bootstrap)|io\\.grpc|java\\.net|io\\.leasefs\\.protocol\\.transport)\\..*");
+                "(io\\.netty\\.(channel|bootstrap)|io\\.grpc|java\\.net(?!\\.URL(De|En)coder)|io\\.leasefs\\.protocol\\.transport)\\..*");
     }
 
     @Test

@@ -26,6 +26,12 @@ final class LeadershipMonitor implements AutoCloseable {
     /** Edits are refused during an attempt, so one that fails must not be repeated at once. */
     private static final long HANDOVER_INTERVAL_MILLIS = 2000;
 
+    /** Far more entries than are ever in flight, and about a tenth of a second of a replay at full load. */
+    static final long MAX_CANDIDATE_BACKLOG = 500;
+
+    /** A member that is behind stands after this silence, because it may have the only complete log. */
+    private static final long MAX_DEFERRAL_MILLIS = 700;
+
     private final MemberContext context;
     private final MemberNode node;
     private final StoredState state;
@@ -37,7 +43,7 @@ final class LeadershipMonitor implements AutoCloseable {
     private final SlowLinkDetector slowLinkDetector;
     private final ScheduledExecutorService thread;
     private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
-    private long nextHandoverMillis = Long.MIN_VALUE;
+    private volatile long nextHandoverMillis = Long.MIN_VALUE;
 
     LeadershipMonitor(
             MemberContext context,
@@ -63,6 +69,12 @@ final class LeadershipMonitor implements AutoCloseable {
                 () -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** A leader serves only after it has applied its whole log, so a member that has just restarted lets the others go first. */
+    boolean isCandidacyDeferred() {
+        return node.getCommitIndex() - bridge.getAppliedIndex() > MAX_CANDIDATE_BACKLOG
+                && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS;
+    }
+
     private void checkLeadership(List<String> memberAddresses) {
         try {
             long nowMillis = Utils.monotonicMs();
@@ -82,9 +94,12 @@ final class LeadershipMonitor implements AutoCloseable {
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
                         .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
-            } else if (linkCheck.isDone() && slowLinkDetector.isLinkSuspected(memberAddresses)) {
+            } else if (linkCheck.isDone()
+                    && nowMillis >= nextHandoverMillis
+                    && slowLinkDetector.isLinkSuspected(memberAddresses)) {
                 linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
                     if (isConfirmed) {
+                        nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
                         administrator.giveWay();
                         logger.warn(
                                 "The link to the other members is slower than those between them; giving up leadership");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class PeerTransport implements AutoCloseable {
     private final PreVoteArbiter arbiter;
     private final Function<String, PeerChannel> channelFactory;
     private final Map<String, PeerChannel> channelsByAddress = new HashMap<>();
+    private volatile BooleanSupplier isCandidacyDeferred = () -> false;
     private boolean isClosed;
 
     PeerTransport(
@@ -42,6 +44,11 @@ final class PeerTransport implements AutoCloseable {
         this.arbiter = arbiter;
         this.gate = gate;
         channelFactory = address -> new PeerChannel(context.channelFactory().apply(address), restartTracker);
+    }
+
+    /** Withholds this member's pre-votes while {@code condition} holds. */
+    void deferCandidacyWhile(BooleanSupplier condition) {
+        isCandidacyDeferred = condition;
     }
 
     private synchronized @Nullable PeerChannel findChannel(String address) {
@@ -81,6 +88,9 @@ final class PeerTransport implements AutoCloseable {
         // A member that cannot win an election has no leader's requests to send, so only votes need the gate.
         if (request instanceof RequestVoteRequest vote && !gate.allowsVoteRequest(vote)) {
             return CompletableFuture.failedFuture(new IOException("the vote gate forbids this candidacy"));
+        }
+        if (request instanceof RequestVoteRequest vote && vote.getPreVote() && isCandidacyDeferred.getAsBoolean()) {
+            return CompletableFuture.failedFuture(new IOException("this member is still applying its log"));
         }
         if (request instanceof RequestVoteRequest vote
                 && vote.getPreVote()

@@ -125,6 +125,7 @@ final class RaftMember implements AutoCloseable {
         bridge.allowLeadership();
         maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        transport.deferCandidacyWhile(this::isCandidacyDeferred);
         leadershipMonitor.start(() -> membership.getAddressesList());
     }
 
@@ -167,6 +168,10 @@ final class RaftMember implements AutoCloseable {
 
     CompletableFuture<Long> measureRoundTrip(String excludedAddress) {
         return slowLinkDetector.measureRoundTrip(membership.getAddressesList(), excludedAddress);
+    }
+
+    boolean isCandidacyDeferred() {
+        return leadershipMonitor.isCandidacyDeferred();
     }
 
     GroupAdministrator getAdministrator() {

@@ -21,11 +21,13 @@ final class ListStateMachine implements LogStateMachine {
     final AtomicInteger loadedImageCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile boolean hasLed;
+    volatile CompletableFuture<Void> applyRelease = CompletableFuture.completedFuture(null);
     volatile boolean writesBadImages;
     volatile CompletableFuture<Void> imageRelease = CompletableFuture.completedFuture(null);
 
     @Override
     public void applyEntry(long index, ByteString entry) {
+        applyRelease.join();
         entries.add(entry.toStringUtf8());
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft.consensus;
 
+import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.raft.storage.DurableFiles;
@@ -137,6 +138,29 @@ class ReplicationTest {
                     "another member leads", () -> !group.waitForLeader().equals(leader));
 
             leader.responseDelayMillis = 0;
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void memberWithUnappliedLogDefersItsCandidacyOnlyBriefly() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            TestMember follower = group.getOtherMembers(leader).getFirst();
+            follower.stateMachine.applyRelease = new CompletableFuture<>();
+            assertThat(follower.isCandidacyDeferred()).isFalse();
+
+            for (int count = 0; count < 2 * LeadershipMonitor.MAX_CANDIDATE_BACKLOG; count++) {
+                leader.submitEntry(leader.stateMachine.leaderTerm, group.createEntry());
+            }
+            waitUntil("the follower defers", follower::isCandidacyDeferred);
+            follower.isIsolated = true;
+            waitUntil("the deferral ends", () -> !follower.isCandidacyDeferred());
+
+            follower.stateMachine.applyRelease.complete(null);
+            follower.isIsolated = false;
             group.assertAcknowledgedEntriesEverywhere();
         }
     }

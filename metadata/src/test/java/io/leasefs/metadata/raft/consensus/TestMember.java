@@ -133,6 +133,7 @@ final class TestMember implements StorageDevice {
     void stop() {
         if (isRunning()) {
             stateMachine.imageRelease.complete(null);
+            stateMachine.applyRelease.complete(null);
             network.close();
             log.close();
             loopPool.close();
@@ -219,6 +220,10 @@ final class TestMember implements StorageDevice {
 
     long getMaintenanceRoundCount() {
         return log.getMember().getMaintenanceRoundCount();
+    }
+
+    boolean isCandidacyDeferred() {
+        return log.getMember().isCandidacyDeferred();
     }
 
     /** Does what an election timeout does. */

@@ -1,10 +1,9 @@
-package io.leasefs.protocol.credentials;
+package io.leasefs.protocol.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
-import io.leasefs.protocol.security.NodeRole;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
