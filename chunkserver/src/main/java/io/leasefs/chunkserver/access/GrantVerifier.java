@@ -97,9 +97,9 @@ public final class GrantVerifier {
     }
 
     /** Returns the request for the next member of the pipeline. {@code create} must have been verified. */
-    public CreateReplica createForwardedRequest(CreateReplica create) {
+    public CreateReplica createForwardedRequest(CreateReplica create, int memberIndex) {
         return create.toBuilder()
-                .setMemberIndex(create.getMemberIndex() + 1)
+                .setMemberIndex(memberIndex)
                 .setGrant(signer.signForwardGrant(create))
                 .build();
     }

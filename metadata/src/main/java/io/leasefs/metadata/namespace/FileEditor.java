@@ -122,7 +122,7 @@ public final class FileEditor {
         List<Long> members = request.getMemberStorageIdsList();
         checkEdit(
                 request.getPipelineId() != 0
-                        && members.size() == Protocols.REPLICA_COUNT
+                        && Protocols.isPipelineSize(members.size())
                         && new HashSet<>(members).size() == members.size(),
                 "a chunk needs a nonzero pipeline_id and %d distinct members",
                 Protocols.REPLICA_COUNT);

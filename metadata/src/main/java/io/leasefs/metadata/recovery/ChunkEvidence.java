@@ -14,9 +14,14 @@ import java.util.stream.Stream;
  * What the pipeline members of one open chunk have answered to a fence.
  *
  * @param answers at most one per member, absent and damaged replicas included
+ * @param spareCount the members that a commit does not need; that many continuous answers prove nothing
  * @param isComplete whether every member has answered or is destroyed; a timeout or an offline disk never makes it true
  */
-record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete) {
+record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete, int spareCount) {
+    ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete) {
+        this(chunkIndex, answers, isComplete, 0);
+    }
+
     private static final Comparator<Progress> SHORTEST_FIRST =
             Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
 
@@ -35,7 +40,9 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         return streamReplicas()
                 .filter(FenceResult::getIsContinuous)
                 .map(FenceResult::getDurable)
-                .min(SHORTEST_FIRST)
+                .sorted(SHORTEST_FIRST)
+                .skip(spareCount)
+                .findFirst()
                 .orElseGet(this::mergeExtents);
     }
 
@@ -47,11 +54,11 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
      * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three.
      */
     boolean isEndProven() {
-        if (streamReplicas().anyMatch(FenceResult::getIsContinuous)) {
+        if (streamReplicas().filter(FenceResult::getIsContinuous).count() > spareCount) {
             return true;
         }
         long endOffset = mergeExtents().getEndOffset();
-        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT;
+        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT + spareCount;
         return isComplete
                 && streamReplicas()
                         .map(FenceResult::getDamage)
@@ -68,7 +75,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .filter(FenceResult::getIsVersionDurable)
                 .mapToLong(answer -> answer.getDurable().getEndOffset())
                 .summaryStatistics();
-        return endOffsets.getCount() == Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
+        return endOffsets.getCount() >= Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
     }
 
     /** Returns the greatest flush point in any intact packet, also beyond {@link #selectExtent}. */

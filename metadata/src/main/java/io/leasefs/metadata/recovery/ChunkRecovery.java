@@ -10,6 +10,7 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
@@ -119,7 +120,10 @@ final class ChunkRecovery {
             }
         }
         return new ChunkEvidence(
-                chunkId.chunkIndex(), answers, listAwaitedServers().isEmpty());
+                chunkId.chunkIndex(),
+                answers,
+                listAwaitedServers().isEmpty(),
+                Math.max(0, members.size() - Protocols.REPLICA_COUNT));
     }
 
     /**
