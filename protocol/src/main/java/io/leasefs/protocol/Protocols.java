@@ -29,9 +29,6 @@ public final class Protocols {
 
     public static final int REPLICA_COUNT = 3;
 
-    /** The members of a pipeline with a spare. Its head forwards to all others, and any three commit. */
-    public static final int SPARE_PIPELINE_SIZE = REPLICA_COUNT + 1;
-
     /** The largest serialized message, without its payload. */
     public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
@@ -60,10 +57,6 @@ public final class Protocols {
     public static final int MAX_SESSIONS = 100_000;
 
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
-
-    public static boolean isPipelineSize(int memberCount) {
-        return memberCount == REPLICA_COUNT || memberCount == SPARE_PIPELINE_SIZE;
-    }
 
     private Protocols() {}
 }

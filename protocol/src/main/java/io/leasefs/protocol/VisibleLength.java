@@ -35,15 +35,13 @@ public record VisibleLength(long length, Certainty certainty) {
         long upperBound = 0;
         boolean isListOutdated = false;
         for (List<ReplicaView> views : openChunkViews) {
-            isListOutdated |= views.stream().anyMatch(view -> view.getState() == ReplicaView.State.SEALED);
-            // A spare member may lack committed packets, so with one it takes two members to bound the commits.
-            long chunkBound = views.stream()
-                    .filter(view -> view.getState() == ReplicaView.State.CONTINUOUS)
-                    .mapToLong(view -> view.getDurable().getFlushPoint())
-                    .sorted()
-                    .skip(Math.max(0, views.size() - Protocols.REPLICA_COUNT))
-                    .findFirst()
-                    .orElse(Long.MAX_VALUE);
+            long chunkBound = Long.MAX_VALUE;
+            for (ReplicaView view : views) {
+                isListOutdated |= view.getState() == ReplicaView.State.SEALED;
+                if (view.getState() == ReplicaView.State.CONTINUOUS) {
+                    chunkBound = Math.min(chunkBound, view.getDurable().getFlushPoint());
+                }
+            }
             if (!views.isEmpty() && views.get(0).getState() == ReplicaView.State.CONTINUOUS) {
                 length = Math.max(length, views.get(0).getCommitted().getFlushPoint());
             } else {

@@ -4,7 +4,6 @@ import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
@@ -36,9 +35,6 @@ final class ReplicaDurabilityChecker {
     private static final class ReplicaHistory {
         @Nullable
         Progress acknowledged;
-
-        /** Such a head may acknowledge what only the other three members hold. */
-        boolean isHeadWithSpare;
 
         int createCount;
         boolean isSealed;
@@ -87,8 +83,6 @@ final class ReplicaDurabilityChecker {
             ReplicaHistory history = getHistory(
                     request.getCreate().getFileId(), request.getCreate().getChunkIndex());
             history.createCount++;
-            history.isHeadWithSpare = request.getCreate().getMemberIndex() == 0
-                    && request.getCreate().getMembersCount() == Protocols.SPARE_PIPELINE_SIZE;
             historiesByStream.put(envelope.getStreamKey(request.getStreamId()), history);
         } else if (envelope.message() instanceof ReportCommand command) {
             command.getCopiesList()
@@ -105,9 +99,7 @@ final class ReplicaDurabilityChecker {
         if (envelope.message() instanceof PipelineResponse response
                 && (response.hasCreated() || response.hasAcknowledged())) {
             ReplicaHistory history = historiesByStream.get(envelope.getStreamKey(response.getStreamId()));
-            if (history != null
-                    && !(history.isHeadWithSpare && response.hasAcknowledged())
-                    && (history.acknowledged == null || response.hasAcknowledged())) {
+            if (history != null && (history.acknowledged == null || response.hasAcknowledged())) {
                 history.acknowledged = response.getAcknowledged();
             }
         } else if (envelope.message() instanceof ReportMessage message) {

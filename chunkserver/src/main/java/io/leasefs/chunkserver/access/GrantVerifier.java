@@ -97,9 +97,9 @@ public final class GrantVerifier {
     }
 
     /** Returns the request for the next member of the pipeline. {@code create} must have been verified. */
-    public CreateReplica createForwardedRequest(CreateReplica create, int memberIndex) {
+    public CreateReplica createForwardedRequest(CreateReplica create) {
         return create.toBuilder()
-                .setMemberIndex(memberIndex)
+                .setMemberIndex(create.getMemberIndex() + 1)
                 .setGrant(signer.signForwardGrant(create))
                 .build();
     }

@@ -23,8 +23,6 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +33,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a closed stream acknowledges nothing, and does not advance the committed progress. A fence relies on it.
  */
-final class ReplicaWriteStream implements SessionStream, AppendListener {
+final class ReplicaWriteStream implements SessionStream, AppendListener, WriteStream.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriteStream.class);
 
     /** Above three members with the longest host names. A stream retains its request. */
-    private static final int MAX_CREATE_BYTES = 1664;
+    private static final int MAX_CREATE_BYTES = 1280;
 
     private record PendingAppend(Progress progress, int byteCount, long arrivalNanoTime) {}
 
@@ -51,12 +49,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
     private final PacketSequence receivedPackets = new PacketSequence();
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>(2);
     private @Nullable OpenReplica replica;
-    private final List<Downstream> downstreams = new ArrayList<>(1);
-
-    /** Committed by the other three members, and not yet durable here. */
-    private final ArrayDeque<PendingAppend> laggingAppends = new ArrayDeque<>(0);
-
+    private @Nullable WriteStream downstream;
     private Progress localProgress = Progress.getDefaultInstance();
+    private Progress downstreamProgress = Progress.getDefaultInstance();
     private long pendingBytes;
     private long committedFlushPoint;
     private long activityPeriod = -1;
@@ -85,15 +80,13 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
             failStream(e.getFailure());
             return;
         }
-        // A paused member must not cut off those behind it, so a head with a spare forwards to all members itself.
-        int endIndex = Math.min(create.getMemberIndex() + 2, create.getMembersCount());
-        if (hasSpare()) {
-            endIndex = isHead() ? create.getMembersCount() : 0;
+        if (create.getMemberIndex() + 1 < create.getMembersCount()) {
+            ServerEndpoint next = create.getMembers(create.getMemberIndex() + 1);
+            service.network.addFallbackAddress(next.getAddress(), service.grants.findAuthenticIpAddress(next));
+            downstream = service.downstreamPool.openWriteStream(service.grants.createForwardedRequest(create), this);
+        } else {
+            isDownstreamCreated = true;
         }
-        for (int index = create.getMemberIndex() + 1; index < endIndex; index++) {
-            downstreams.add(new Downstream(index));
-        }
-        isDownstreamCreated = downstreams.isEmpty();
         var header =
                 new ReplicaHeader(chunkId, create.getVersion(), create.getAttempt(), create.getPipelineId(), false);
         DiskTasks.handleResult(
@@ -141,7 +134,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
             failLocally(e);
             return;
         }
-        downstreams.forEach(downstream -> downstream.forwardPackets(packets, mayDefer));
+        if (downstream != null) {
+            downstream.appendPackets(packets.retainedDuplicate(), mayDefer);
+        }
         target.recordPacket();
         if (mayDefer) {
             target.getStored().deferPackets(packets.retainedDuplicate(), this);
@@ -171,15 +166,21 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
             replica.getStored().endDeferral();
         }
         MemberStatus.Builder status = describeStatus();
-        for (Downstream downstream : downstreams) {
-            status.setDownstreamSilenceNanos(downstream.stream.getSilenceNanos());
-            downstream.stream.sendProbe();
+        if (downstream != null) {
+            status.setDownstreamSilenceNanos(downstream.getSilenceNanos());
+            downstream.sendProbe();
         }
         onMemberStatus(status.build());
     }
 
-    private void onMemberStatus(MemberStatus status) {
+    @Override
+    public void onMemberStatus(MemberStatus status) {
         session.sendResponse(streamId, PipelineResponse.newBuilder().setMemberStatus(status));
+    }
+
+    @Override
+    public void onMemberDelay(MemberStatus status) {
+        onMemberStatus(status);
     }
 
     @Override
@@ -199,6 +200,23 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
     }
 
     @Override
+    public void onCreated() {
+        isDownstreamCreated = true;
+        acknowledgeCreation();
+    }
+
+    @Override
+    public void onAcknowledged(Progress progress) {
+        downstreamProgress = progress;
+        acknowledgePackets();
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        failStream(failure);
+    }
+
+    @Override
     public void close() {
         if (isClosed) {
             return;
@@ -206,7 +224,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
         isClosed = true;
         service.writeStreams.remove(this);
         session.removeStream(streamId);
-        downstreams.forEach(downstream -> downstream.stream.close());
+        if (downstream != null) {
+            downstream.close();
+        }
         if (replica != null) {
             detachReplica(replica);
         }
@@ -214,7 +234,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
 
     private void validateCreate() throws LeaseFsException {
         int memberIndex = create.getMemberIndex();
-        if (!Protocols.isPipelineSize(create.getMembersCount())
+        if (create.getMembersCount() != Protocols.REPLICA_COUNT
                 || create.getSerializedSize() > MAX_CREATE_BYTES
                 || memberIndex < 0
                 || memberIndex >= create.getMembersCount()
@@ -256,7 +276,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
             throw createViolation("exceeds capacity_bytes " + create.getCapacityBytes());
         }
         // Checked before this message is counted: the sender may take a repeated flush point for acknowledged.
-        if (pendingBytes > (hasSpare() ? 2L : 1L) * Protocols.STREAM_WINDOW_BYTES) {
+        if (pendingBytes > Protocols.STREAM_WINDOW_BYTES) {
             throw createViolation("exceeds the window of " + Protocols.STREAM_WINDOW_BYTES + " bytes");
         }
         return progress;
@@ -311,100 +331,32 @@ final class ReplicaWriteStream implements SessionStream, AppendListener {
         }
         Progress acknowledged = null;
         long releasedBytes = 0;
-        while (!pendingAppends.isEmpty() && isCommitted(pendingAppends.getFirst())) {
+        while (!pendingAppends.isEmpty() && isDurableEverywhere(pendingAppends.getFirst())) {
             PendingAppend append = pendingAppends.removeFirst();
             acknowledged = append.progress();
-            laggingAppends.add(append);
+            releasedBytes += append.byteCount();
             if (isHead() && acknowledged.getFlushPoint() > committedFlushPoint) {
                 committedFlushPoint = acknowledged.getFlushPoint();
                 service.recordFlush(
                         create.getFileId(), committedFlushPoint, service.loop.getNanoTime() - append.arrivalNanoTime());
             }
         }
-        while (!laggingAppends.isEmpty()
-                && PacketSequence.includesProgress(
-                        localProgress, laggingAppends.getFirst().progress())) {
-            releasedBytes += laggingAppends.removeFirst().byteCount();
+        if (acknowledged == null) {
+            return;
         }
         pendingBytes -= releasedBytes;
         service.statistics.writtenBytes += releasedBytes;
-        if (acknowledged != null) {
-            session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
-            if (isHead()) {
-                replica.setCommitted(acknowledged);
-                service.watches.notifyWatches(chunkId);
-            }
+        session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
+        if (isHead()) {
+            replica.setCommitted(acknowledged);
+            service.watches.notifyWatches(chunkId);
         }
         service.bufferLimiter.releaseBytes(releasedBytes);
     }
 
-    private boolean isCommitted(PendingAppend append) {
-        int missingCount = PacketSequence.includesProgress(localProgress, append.progress()) ? 0 : 1;
-        for (Downstream downstream : downstreams) {
-            missingCount += PacketSequence.includesProgress(downstream.progress, append.progress()) ? 0 : 1;
-        }
-        return missingCount <= (hasSpare() && isHead() ? 1 : 0);
-    }
-
-    private boolean hasSpare() {
-        return create.getMembersCount() == Protocols.SPARE_PIPELINE_SIZE;
-    }
-
-    /** The stream to one later member. A head with a spare goes on without the first member that fails. */
-    private final class Downstream implements WriteStream.Listener {
-        final WriteStream stream;
-        Progress progress = Progress.getDefaultInstance();
-        boolean isCreated;
-        boolean isDropped;
-
-        Downstream(int memberIndex) {
-            ServerEndpoint member = create.getMembers(memberIndex);
-            service.network.addFallbackAddress(member.getAddress(), service.grants.findAuthenticIpAddress(member));
-            stream = service.downstreamPool.openWriteStream(
-                    service.grants.createForwardedRequest(create, memberIndex), this);
-        }
-
-        void forwardPackets(ByteBuf packets, boolean mayDefer) {
-            if (!isDropped) {
-                stream.appendPackets(packets.retainedDuplicate(), mayDefer);
-            }
-        }
-
-        @Override
-        public void onCreated() {
-            isCreated = true;
-            isDownstreamCreated = downstreams.stream().allMatch(downstream -> downstream.isCreated);
-            acknowledgeCreation();
-        }
-
-        @Override
-        public void onAcknowledged(Progress newProgress) {
-            progress = newProgress;
-            acknowledgePackets();
-        }
-
-        @Override
-        public void onMemberStatus(MemberStatus status) {
-            ReplicaWriteStream.this.onMemberStatus(status);
-        }
-
-        @Override
-        public void onMemberDelay(MemberStatus status) {
-            onMemberStatus(status);
-        }
-
-        @Override
-        public void onFailure(Failure failure) {
-            boolean isSpared = hasSpare()
-                    && isDownstreamCreated
-                    && receivedPackets.getProgress().getEndOffset() > 0
-                    && failure.getCode() != ErrorCode.LEASE_LOST
-                    && downstreams.stream().noneMatch(downstream -> downstream.isDropped);
-            isDropped = true;
-            if (!isSpared) {
-                failStream(failure);
-            }
-        }
+    private boolean isDurableEverywhere(PendingAppend append) {
+        return PacketSequence.includesProgress(localProgress, append.progress())
+                && (downstream == null || PacketSequence.includesProgress(downstreamProgress, append.progress()));
     }
 
     private boolean isHead() {

@@ -38,7 +38,7 @@ final class ResponseValidator {
                         && (!response.getTrashPage().getHasMore()
                                 || response.getTrashPage().getEntriesCount() > 0);
             case RETENTION_PATH -> response.hasRetention();
-            case ALLOCATE -> Protocols.isPipelineSize(response.getPipeline().getMembersCount());
+            case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
             case LIST_TOKENS_AFTER_NAME ->
                 response.hasTokenPage()
                         && (response.getTokenPage().getTokensCount() > 0
@@ -88,7 +88,7 @@ final class ResponseValidator {
         }
         int chunkIndex = -1;
         for (OpenChunk chunk : list.getOpenChunksList()) {
-            if (chunk.getChunkIndex() <= chunkIndex || !Protocols.isPipelineSize(chunk.getMembersCount())) {
+            if (chunk.getChunkIndex() <= chunkIndex || chunk.getMembersCount() != Protocols.REPLICA_COUNT) {
                 return false;
             }
             chunkIndex = chunk.getChunkIndex();

@@ -226,7 +226,7 @@ final class PacketSender {
                 hedgeCount++;
             }
         }
-        boolean hasSuspect = newest.chunk.dependsOnAny(getSuspectIds(nowNanos));
+        boolean hasSuspect = newest.chunk.hasAnyMember(getSuspectIds(nowNanos));
         long startNanos = Math.max(waitStartNanos, newest.startNanos);
         long dueNanos = startNanos
                 + health.computeDelayNanos(new PipelineHealth.Wait(

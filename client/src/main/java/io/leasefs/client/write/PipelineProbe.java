@@ -2,20 +2,20 @@ package io.leasefs.client.write;
 
 import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.Progress;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** The answers to one probe, which travels down a pipeline's own connections. */
+/** The answers to one probe, which travels down a pipeline's own connections. Members answer in pipeline order. */
 final class PipelineProbe {
     private static final Comparator<Progress> PROGRESS_ORDER =
             Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
 
     private final int memberCount;
     private final long sendNanos;
-    private final Map<Integer, Progress> answers = new HashMap<>();
+    private final List<Progress> answers = new ArrayList<>();
 
     PipelineProbe(int memberCount, long sendNanos) {
         this.memberCount = memberCount;
@@ -27,7 +27,9 @@ final class PipelineProbe {
     }
 
     void recordStatus(MemberStatus status) {
-        answers.put(status.getMemberIndex(), status.getDurable());
+        if (status.getMemberIndex() == answers.size() && !isAnswered()) {
+            answers.add(status.getDurable());
+        }
     }
 
     boolean isAnswered() {
@@ -36,16 +38,12 @@ final class PipelineProbe {
 
     /** Returns the index of the first member without an answer. Those behind it may never have received the probe. */
     int getSilentMemberIndex() {
-        return IntStream.range(0, memberCount)
-                .filter(index -> !answers.containsKey(index))
-                .findFirst()
-                .orElseThrow();
+        return answers.size();
     }
 
     /** Returns the indexes of the members that have stored less than another one. Requires {@link #isAnswered}. */
     IntStream findLaggingMembers() {
-        Progress longest = Collections.max(answers.values(), PROGRESS_ORDER);
-        return IntStream.range(0, memberCount)
-                .filter(index -> PROGRESS_ORDER.compare(answers.getOrDefault(index, longest), longest) < 0);
+        Progress longest = Collections.max(answers, PROGRESS_ORDER);
+        return IntStream.range(0, memberCount).filter(index -> PROGRESS_ORDER.compare(answers.get(index), longest) < 0);
     }
 }

@@ -1,7 +1,6 @@
 package io.leasefs.client.write;
 
 import io.leasefs.client.write.SuspectServers.Cause;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateReplica;
@@ -70,12 +69,6 @@ final class WriterChunk implements WriteStream.Listener {
 
     boolean hasAnyMember(Collection<Long> storageIds) {
         return !storageIds.isEmpty() && !Collections.disjoint(storageIds, memberIds);
-    }
-
-    /** Returns whether the pipeline cannot commit without one of {@code storageIds}. */
-    boolean dependsOnAny(Collection<Long> storageIds) {
-        return storageIds.contains(memberIds.get(0))
-                || memberIds.stream().filter(storageIds::contains).count() > memberIds.size() - Protocols.REPLICA_COUNT;
     }
 
     boolean isInOneDomain() {

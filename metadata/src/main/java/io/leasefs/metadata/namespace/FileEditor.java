@@ -122,7 +122,7 @@ public final class FileEditor {
         List<Long> members = request.getMemberStorageIdsList();
         checkEdit(
                 request.getPipelineId() != 0
-                        && Protocols.isPipelineSize(members.size())
+                        && members.size() == Protocols.REPLICA_COUNT
                         && new HashSet<>(members).size() == members.size(),
                 "a chunk needs a nonzero pipeline_id and %d distinct members",
                 Protocols.REPLICA_COUNT);

@@ -36,7 +36,7 @@ final class PipelineConstraints {
         for (Pipeline pipeline : request.getOpenPipelinesList()) {
             lastPipelineIds.clear();
             lastPipelineDomains.clear();
-            int memberCount = Math.min(pipeline.getMembersCount(), Protocols.SPARE_PIPELINE_SIZE);
+            int memberCount = Math.min(pipeline.getMembersCount(), Protocols.REPLICA_COUNT);
             for (ServerEndpoint member : pipeline.getMembersList().subList(0, memberCount)) {
                 lastPipelineIds.add(member.getStorageId());
                 lastPipelineDomains.add(domainLookup.apply(member.getStorageId()));

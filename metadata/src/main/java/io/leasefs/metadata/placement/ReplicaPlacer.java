@@ -21,12 +21,6 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     /** A preferred successor gives way to a random server whose cost is lower by more than this factor. */
     private static final double MAX_SUCCESSOR_COST_RATIO = 1.5;
 
-    /**
-     * A fourth member hides one slow member other than a paused head, for a third more writes. It is off because it is a
-     * prototype for measurements, and must not hold real data. See journal/hedged-flush.md.
-     */
-    private static final boolean HAS_SPARE_MEMBER = Boolean.getBoolean("leasefs.spare.member");
-
     private final CandidatePool<C> pool;
     private final SuccessorRings<C> successorRings;
     private final List<C> candidates;
@@ -56,22 +50,16 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
         var constraints = new PipelineConstraints(request, domainLookup);
         List<C> members = new ArrayList<>(Protocols.REPLICA_COUNT);
         ToIntFunction<C> penaltyFunction = candidate -> constraints.computePenalty(candidate, members);
-        int memberCount =
-                HAS_SPARE_MEMBER ? Math.min(Protocols.SPARE_PIPELINE_SIZE, candidates.size()) : Protocols.REPLICA_COUNT;
-        while (members.size() < memberCount) {
+        while (members.size() < Protocols.REPLICA_COUNT) {
             // A small pool is searched in full, and a large one cannot yield the two excluded servers in every sample.
             C member = requireNonNull(pool.selectCandidate(random, penaltyFunction));
             if (!members.isEmpty() && candidates.size() >= MIN_SERVERS_FOR_SUCCESSORS) {
                 double maxCost = MAX_SUCCESSOR_COST_RATIO * CandidatePool.computeCost(member);
-                member =
-                        successorRings
-                                .listSuccessors(
-                                        HAS_SPARE_MEMBER ? members.getFirst() : members.getLast(), wallClockMillis)
-                                .stream()
-                                .filter(successor -> penaltyFunction.applyAsInt(successor) == 0
-                                        && CandidatePool.computeCost(successor) <= maxCost)
-                                .min(Comparator.comparingDouble(CandidatePool::computeCost))
-                                .orElse(member);
+                member = successorRings.listSuccessors(members.getLast(), wallClockMillis).stream()
+                        .filter(successor -> penaltyFunction.applyAsInt(successor) == 0
+                                && CandidatePool.computeCost(successor) <= maxCost)
+                        .min(Comparator.comparingDouble(CandidatePool::computeCost))
+                        .orElse(member);
             }
             members.add(member);
         }

@@ -14,14 +14,9 @@ import java.util.stream.Stream;
  * What the pipeline members of one open chunk have answered to a fence.
  *
  * @param answers at most one per member, absent and damaged replicas included
- * @param spareCount the members that a commit does not need; that many continuous answers prove nothing
  * @param isComplete whether every member has answered or is destroyed; a timeout or an offline disk never makes it true
  */
-record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete, int spareCount) {
-    ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete) {
-        this(chunkIndex, answers, isComplete, 0);
-    }
-
+record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComplete) {
     private static final Comparator<Progress> SHORTEST_FIRST =
             Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
 
@@ -40,9 +35,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         return streamReplicas()
                 .filter(FenceResult::getIsContinuous)
                 .map(FenceResult::getDurable)
-                .sorted(SHORTEST_FIRST)
-                .skip(spareCount)
-                .findFirst()
+                .min(SHORTEST_FIRST)
                 .orElseGet(this::mergeExtents);
     }
 
@@ -54,11 +47,11 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
      * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three.
      */
     boolean isEndProven() {
-        if (streamReplicas().filter(FenceResult::getIsContinuous).count() > spareCount) {
+        if (streamReplicas().anyMatch(FenceResult::getIsContinuous)) {
             return true;
         }
         long endOffset = mergeExtents().getEndOffset();
-        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT + spareCount;
+        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT;
         return isComplete
                 && streamReplicas()
                         .map(FenceResult::getDamage)
@@ -75,7 +68,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .filter(FenceResult::getIsVersionDurable)
                 .mapToLong(answer -> answer.getDurable().getEndOffset())
                 .summaryStatistics();
-        return endOffsets.getCount() >= Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
+        return endOffsets.getCount() == Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
     }
 
     /** Returns the greatest flush point in any intact packet, also beyond {@link #selectExtent}. */

@@ -10,7 +10,6 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
@@ -120,10 +119,7 @@ final class ChunkRecovery {
             }
         }
         return new ChunkEvidence(
-                chunkId.chunkIndex(),
-                answers,
-                listAwaitedServers().isEmpty(),
-                Math.max(0, members.size() - Protocols.REPLICA_COUNT));
+                chunkId.chunkIndex(), answers, listAwaitedServers().isEmpty());
     }
 
     /**

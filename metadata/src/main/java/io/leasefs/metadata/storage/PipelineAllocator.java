@@ -39,12 +39,9 @@ final class PipelineAllocator {
         }
         Pipeline.Builder pipeline = Pipeline.newBuilder();
         List<ServerState> members = placer.placePipeline(request, this::findFailureDomain, wallClockMillis, random);
-        // Any three members may commit, so no three may share a domain.
-        pipeline.setIsInOneDomain(members.stream()
-                .anyMatch(member -> members.stream()
-                                .filter(other -> other.getFailureDomain().equals(member.getFailureDomain()))
-                                .count()
-                        >= Protocols.REPLICA_COUNT));
+        String headDomain = members.getFirst().getFailureDomain();
+        pipeline.setIsInOneDomain(
+                members.stream().allMatch(member -> member.getFailureDomain().equals(headDomain)));
         for (ServerState member : members) {
             member.recordAssignment();
             pipeline.addMembers(member.getHello().getEndpoint());
