@@ -87,7 +87,7 @@ public record ClientConfig(
                 32 << 20,
                 // The JVM's limit on direct memory defaults to its maximum heap size.
                 Math.min(512 << 20, runtime.maxMemory() / 4),
-                8 << 20,
+                32 << 20,
                 Math.min(8, runtime.availableProcessors()),
                 Token.NONE,
                 TransportSecurity.LOOPBACK_CLIENT);

@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
  * limit, which halves when a slice takes longer than {@link #TARGET_SLICE_NANOS}: it is 1 on a hard disk, and grows on
  * flash. Running writes take one unit of the limit, except at the moment when one of them ends, so a slice runs between
  * two writes and is not starved. Reads rotate among their flows, and every third slice is background work.
+ * A disk without recent writes runs at least two slices, so that it transfers while the other one is verified.
  */
 public final class DiskScheduler {
     public static final int MAX_SLICE_COUNT = 8;
@@ -29,10 +30,14 @@ public final class DiskScheduler {
 
     private static final int READS_PER_BACKGROUND_SLICE = 2;
 
+    /** Twice the flush interval of a recording. */
+    private static final long WRITE_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final AttachedDisk device;
     private final LongSupplier clock;
     private final SequencedMap<Object, Queue<Runnable>> readsByFlow = new LinkedHashMap<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    private long lastWriteNanos;
     private int sliceLimit = 1;
     private int fastSliceCount;
     private int consecutiveReadCount;
@@ -45,6 +50,7 @@ public final class DiskScheduler {
     public DiskScheduler(AttachedDisk device, LongSupplier nanoClock) {
         this.device = device;
         this.clock = nanoClock;
+        this.lastWriteNanos = nanoClock.getAsLong();
     }
 
     /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
@@ -62,6 +68,11 @@ public final class DiskScheduler {
         return wasLastSliceSlow;
     }
 
+    /** Returns whether a flush is likely to arrive soon. */
+    public synchronized boolean hasRecentWrites() {
+        return clock.getAsLong() - lastWriteNanos < WRITE_EXPIRY_NANOS;
+    }
+
     public synchronized boolean isIdle() {
         return runningSliceCount == 0 && runningWriteCount == 0;
     }
@@ -74,6 +85,7 @@ public final class DiskScheduler {
 
     private synchronized void startWrite(Runnable task) {
         runningWriteCount++;
+        lastWriteNanos = clock.getAsLong();
         device.writeExecutor().execute(() -> {
             task.run();
             finishWrite();
@@ -97,7 +109,8 @@ public final class DiskScheduler {
 
     private void startSlices(boolean hasWriteEnded) {
         int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
-        while (runningSliceCount + writeShare < sliceLimit && hasQueuedSlice()) {
+        int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
+        while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
             if (readsByFlow.isEmpty()
                     || (!backgroundTasks.isEmpty() && consecutiveReadCount >= READS_PER_BACKGROUND_SLICE)) {
                 consecutiveReadCount = 0;

@@ -55,7 +55,7 @@ public final class WriteMonitor {
         return task -> startTask(executor, task, true);
     }
 
-    /** Returns an executor for tasks that need not reach the device: one can show slowness, but no recovery. */
+    /** Returns an executor for tasks whose duration is no measure of the disk. One counts only if it hangs. */
     public Executor watchChecks(Executor executor) {
         return task -> startTask(executor, task, false);
     }
@@ -106,9 +106,10 @@ public final class WriteMonitor {
             stalledTickCount = 0;
         } else {
             loop.schedule(TICK_NANOS, this::handleTick);
-            int oldestTickCount = tasks.getFirst().tickCount;
-            if (oldestTickCount >= SLOW_TICK_COUNT) {
-                delayNanos = Math.max(delayNanos, oldestTickCount * TICK_NANOS);
+        }
+        for (Task task : tasks) {
+            if (task.tickCount >= (task.isMeasured ? SLOW_TICK_COUNT : HUNG_TICK_COUNT)) {
+                delayNanos = Math.max(delayNanos, task.tickCount * TICK_NANOS);
                 fastWriteCount = 0;
             }
         }

@@ -114,7 +114,7 @@ final class DiskReads {
         }
         int limitBytes = !volume.getScheduler().hasSlowSlices()
                 ? 0
-                : volume.isReceivingPackets() ? MAX_MERGED_BYTES_BESIDE_WRITES : MAX_MERGED_BYTES;
+                : volume.getScheduler().hasRecentWrites() ? MAX_MERGED_BYTES_BESIDE_WRITES : MAX_MERGED_BYTES;
         List<Read> reads = new ArrayList<>();
         for (Read read = queue.reads.getFirst(); read != null; ) {
             queue.reads.remove(read);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * connection has one read at a time, and above all of it reads fail, so that readers use other replicas.
  */
 final class ReadSession implements ConnectionListener<ReadRequest> {
-    private static final int MAX_RUNNING_COUNT = 16;
+    private static final int MAX_RUNNING_COUNT = 32;
     private static final int MAX_QUEUED_COUNT = 256;
 
     /** A reader that accepts no responses for this long is disconnected, which frees its send queue. */

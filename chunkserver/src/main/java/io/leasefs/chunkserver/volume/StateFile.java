@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.volume;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -58,6 +59,23 @@ final class StateFile {
                 file.writeBytes((long) slotIndex * SLOT_BYTES, encodeSlot(state));
                 file.sync();
             }
+        }
+    }
+
+    /** Stores a state that differs only in its position with one sync, in the slot that is damaged or else older. */
+    static void writePosition(Disk disk, ServerState state) throws IOException {
+        try (DiskFile file = disk.openFile(PATH)) {
+            ServerState first = readSlot(file, 0);
+            ServerState second = readSlot(file, 1);
+            ServerState intactState = first != null ? first : second;
+            if (intactState == null || intactState.storageId() != state.storageId()) {
+                throw new IOException("the state file on disk " + disk.getName() + " is damaged or was replaced");
+            }
+            boolean isFirstOlder = first == null
+                    || (second != null
+                            && LogOrders.POSITION_ORDER.compare(first.seenPosition(), second.seenPosition()) <= 0);
+            file.writeBytes(isFirstOlder ? 0 : SLOT_BYTES, encodeSlot(state));
+            file.sync();
         }
     }
 

@@ -42,10 +42,15 @@ public final class Volume {
     /** A disk without a write for this long gets a sync, so that a hang is noticed on an idle server too. */
     private static final long MAX_IDLE_NANOS = Duration.ofMillis(750).toNanos();
 
-    /** Twice the flush interval of a recording. */
-    private static final long PACKET_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
-
     private static final int EARLY_CHECK_DIVISOR = 16;
+
+    /** What a check does to the state file. */
+    private enum CheckType {
+        OPEN,
+        SYNC,
+        WRITE_POSITION,
+        WRITE_STATE
+    }
 
     private record Space(long capacityBytes, long freeBytes) {}
 
@@ -66,7 +71,6 @@ public final class Volume {
     private Space space = new Space(0, 0);
     private long chargedBytes;
     private long lastWriteNanos;
-    private volatile long lastPacketNanos;
     private boolean isLoading;
     private boolean isChecking;
     private boolean needsWriteCheck;
@@ -87,7 +91,6 @@ public final class Volume {
             Runnable healthListener) {
         this.loop = loop;
         this.device = device;
-        this.lastPacketNanos = loop.getNanoTime() - PACKET_EXPIRY_NANOS;
         this.stores = stores;
         this.changeListener = changeListener;
         this.healthListener = healthListener;
@@ -117,11 +120,6 @@ public final class Volume {
 
     public WriteMonitor getMonitor() {
         return monitor;
-    }
-
-    /** Returns whether a packet has arrived recently, so that a flush is likely. Any thread may call it. */
-    public boolean isReceivingPackets() {
-        return loop.getNanoTime() - lastPacketNanos < PACKET_EXPIRY_NANOS;
     }
 
     /** Valid once the volume is loaded. Any thread may call it. */
@@ -196,7 +194,6 @@ public final class Volume {
             return false;
         }
         chargedBytes += byteCount;
-        lastPacketNanos = loop.getNanoTime();
         // Other servers on this file system use the same free space, and together they must not use the reserve.
         if (chargedBytes > getAvailableBytes() / EARLY_CHECK_DIVISOR && failedCheckCount == 0) {
             startCheck();
@@ -251,16 +248,26 @@ public final class Volume {
             return;
         }
         isChecking = true;
-        // A slow disk gets no packets, so only these writes can show that it has recovered.
-        boolean writesState = needsWriteCheck || monitor.isSlow() || !state.equals(durableState);
-        boolean isIdle = loop.getNanoTime() - lastWriteNanos >= MAX_IDLE_NANOS;
+        long idleNanos = loop.getNanoTime() - lastWriteNanos;
+        boolean isIdle = idleNanos >= (monitor.isSlow() ? CHECK_INTERVAL.toNanos() / 2 : MAX_IDLE_NANOS);
+        // Writers have left a slow disk, so only a check that writes can show that it has recovered.
+        CheckType type;
+        if (needsWriteCheck || durableState == null || !state.acceptedTerm().equals(durableState.acceptedTerm())) {
+            type = CheckType.WRITE_STATE;
+        } else if (!state.equals(durableState) || (isIdle && monitor.isSlow())) {
+            type = CheckType.WRITE_POSITION;
+        } else {
+            type = isIdle ? CheckType.SYNC : CheckType.OPEN;
+        }
         needsWriteCheck = false;
+        // Beside other work, each of the check's operations waits for its turn, so its duration means little.
         Executor executor =
-                writesState || isIdle ? attachedDisk.writeExecutor() : monitor.watchChecks(device.writeExecutor());
+                isIdle ? monitor.measureWrites(device.writeExecutor()) : monitor.watchChecks(device.writeExecutor());
+        lastWriteNanos = isIdle ? loop.getNanoTime() : lastWriteNanos;
         long measuredBytes = chargedBytes;
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, writesState, isIdle)),
+                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type)),
                 newSpace -> {
                     chargedBytes -= measuredBytes;
                     completeCheck(state, newSpace);
@@ -268,10 +275,12 @@ public final class Volume {
                 this::failCheck);
     }
 
-    private Space checkDisk(ServerState state, boolean writesState, boolean isIdle) throws IOException {
+    private Space checkDisk(ServerState state, CheckType type) throws IOException {
         Disk disk = attachedDisk.disk();
-        device.disk().checkDevice(STATE_PATH, isIdle && !writesState);
-        if (writesState) {
+        device.disk().checkDevice(STATE_PATH, type == CheckType.SYNC);
+        if (type == CheckType.WRITE_POSITION) {
+            StateFile.writePosition(disk, state);
+        } else if (type == CheckType.WRITE_STATE) {
             if (StateFile.readState(disk).storageId() != state.storageId()) {
                 throw new IOException("the disk now has another storage id");
             }

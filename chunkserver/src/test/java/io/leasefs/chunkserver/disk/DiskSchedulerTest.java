@@ -72,6 +72,20 @@ final class DiskSchedulerTest {
     }
 
     @Test
+    void overlapsTwoSlowSlicesOnlyWithoutRecentWrites() {
+        nowNanos += 3_000_000_000L;
+        submitTasks(disk.readExecutor(), "read", 10);
+        assertThat(startedTasks).hasSize(2);
+
+        submitTasks(disk.writeExecutor(), "write", 1);
+        for (int index = 0; index < 3; index++) {
+            finishFirstTask(SEEK_NANOS);
+        }
+
+        assertThat(startedTasks).hasSize(1);
+    }
+
+    @Test
     void readsPassHungWrite() {
         submitTasks(disk.writeExecutor(), "write", 1);
         submitTasks(disk.readExecutor(), "read", 1);

@@ -20,18 +20,18 @@ public final class ReadCursor implements AutoCloseable {
 
     private final AsyncReader reader;
     private final MemoryBudget budget;
-    private final long maxReadAheadBytes;
+    private final ReadAheadWindow window;
     private final Deque<PendingBlock> blocks = new ArrayDeque<>();
     private long position;
     private long runStartOffset;
     private long expectedEndOffset;
 
-    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, long maxReadAheadBytes) {
+    ReadCursor(AsyncReader reader, MemoryBudget budget, long position, ReadAheadWindow window) {
         this.reader = reader;
         this.budget = budget;
         this.position = position;
         this.runStartOffset = position;
-        this.maxReadAheadBytes = maxReadAheadBytes;
+        this.window = window;
     }
 
     public long getPosition() {
@@ -65,7 +65,7 @@ public final class ReadCursor implements AutoCloseable {
         long length = reader.getLength();
         long demandEndOffset = Math.min(length, position + Math.min(byteCount, MAX_DEMAND_BYTES));
         long readAheadBytes = Math.min(
-                maxReadAheadBytes,
+                window.getSizeBytes(),
                 position < expectedEndOffset
                         ? Math.max(0, expectedEndOffset - demandEndOffset)
                         : 2 * (position - runStartOffset));
@@ -103,6 +103,7 @@ public final class ReadCursor implements AutoCloseable {
             position += target.position() - previousPosition;
             dropConsumedBlocks();
         }
+        window.recordConsumption(target.position() - startPosition);
         return target.position() - startPosition;
     }
 
@@ -116,7 +117,7 @@ public final class ReadCursor implements AutoCloseable {
 
     /** Returns the offset beyond which no block should be rounded up. */
     private long computeBlockLimit(int byteCount) {
-        if (maxReadAheadBytes == 0) {
+        if (window.getSizeBytes() == 0) {
             return position + Math.max(byteCount, MIN_BLOCK_BYTES);
         }
         return position < expectedEndOffset ? expectedEndOffset : Long.MAX_VALUE;

@@ -57,6 +57,7 @@ final class PacketSender {
     private PipelineHealth health;
     private long waitStartNanos = NEVER;
     private long progressPosition;
+    private boolean isBulkStream = true;
 
     /** When the current probes of all open chunks began. They exist while the newest receiver is late. */
     private long probeStartNanos = NEVER;
@@ -139,6 +140,7 @@ final class PacketSender {
     long sendPackets(WriteBuffer.State buffer, boolean isLeaderAbsent, long nowNanos) {
         boolean hasFlush = buffer.lastFlushPoint() > window.getFlushedLength();
         health = buffer.hasFlushed() ? ownHealth : health;
+        isBulkStream = !buffer.hasFlushed();
         receivers.forEach(receiver -> sendToReceiver(receiver, hasFlush));
         retireSpentReceivers();
         if (receivers.isEmpty() && !window.isEmpty()) {
@@ -177,12 +179,14 @@ final class PacketSender {
         return chunk.getSentPosition() == window.getAcknowledgedPosition() && window.isChunkFull(chunk);
     }
 
+    /** The close of a bulk write with a backlog stays at bulk priority, so that it delays no recording. */
     private void sendToReceiver(Receiver receiver, boolean hasFlush) {
+        long backlogBytes = window.getEndPosition() - window.getAcknowledgedPosition();
         window.sendPackets(
                 receiver.chunk,
                 receiver.windowPosition + Protocols.STREAM_WINDOW_BYTES,
                 isContiguous(receiver),
-                !hasFlush);
+                !hasFlush || (isBulkStream && backlogBytes >= Protocols.STREAM_WINDOW_BYTES / 2));
     }
 
     private void startBestReserve(long position, boolean hasFlush, long nowNanos) {

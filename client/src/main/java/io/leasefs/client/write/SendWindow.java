@@ -69,13 +69,17 @@ final class SendWindow {
         return Packets.getEndOffset(entry.getValue(), (int) (position - entry.getKey())) > chunk.getLimitOffset();
     }
 
-    /** Sends the next packets that fit into {@code chunk} and end by {@code limitPosition}, one message per batch. */
+    /**
+     * Sends the next packets that fit into {@code chunk} and end by {@code limitPosition}, one message per batch. Every
+     * message but the last may be deferred, so that the members store all of them with one sync.
+     */
     void sendPackets(WriterChunk chunk, long limitPosition, boolean allowsFlushPoints, boolean mayDefer) {
-        while (chunk.getSentPosition() < endPosition) {
-            Map.Entry<Long, ByteBuf> entry = batchesByPosition.floorEntry(chunk.getSentPosition());
+        ByteBuf message = null;
+        for (long position = chunk.getSentPosition(); position < endPosition; position += message.readableBytes()) {
+            Map.Entry<Long, ByteBuf> entry = batchesByPosition.floorEntry(position);
             ByteBuf batch = entry.getValue();
-            int startIndex = (int) (chunk.getSentPosition() - entry.getKey());
-            long maxBytes = Math.min(limitPosition - chunk.getSentPosition(), Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+            int startIndex = (int) (position - entry.getKey());
+            long maxBytes = Math.min(limitPosition - position, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
             int index = startIndex;
             while (index < batch.writerIndex()
                     && (allowsFlushPoints || !Packets.isFlushPoint(batch, index))
@@ -84,9 +88,15 @@ final class SendWindow {
                 index += Packets.getPacketLength(batch, index);
             }
             if (index == startIndex) {
-                return;
+                break;
             }
-            chunk.sendPackets(batch.retainedSlice(startIndex, index - startIndex), mayDefer);
+            if (message != null) {
+                chunk.sendPackets(message, true);
+            }
+            message = batch.retainedSlice(startIndex, index - startIndex);
+        }
+        if (message != null) {
+            chunk.sendPackets(message, mayDefer);
         }
     }
 

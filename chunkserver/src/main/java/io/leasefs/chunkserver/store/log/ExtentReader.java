@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.ByteBuf;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ReadableFile;
@@ -9,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents the extents of a replica as one file. It keeps the last segment that it read open. Methods block. */
 final class ExtentReader implements ReadableFile {
+    /** Covers the padding and the table between the batches of one bulk write, which would each cost a read. */
+    private static final int MAX_GAP_BYTES = 16 << 10;
+
+    private static final int MIN_BULK_EXTENT_BYTES = 256 << 10;
+
     private final Disk disk;
     private final long serialNumber;
     private final ExtentMap extents;
@@ -48,12 +55,15 @@ final class ExtentReader implements ReadableFile {
     public void readBytes(ByteBuffer target, long position) throws IOException {
         long nextPosition = position;
         while (target.hasRemaining() && nextPosition < extents.getSizeBytes()) {
-            int index = extents.findExtent(nextPosition);
-            long skippedBytes = nextPosition - extents.getPosition(index);
-            long address = extents.getAddress(index) + skippedBytes;
-            ByteBuffer part =
-                    target.slice(target.position(), extents.countContiguousBytes(nextPosition, target.remaining()));
-            openSegment(address).readBytes(part, Addresses.getPosition(address));
+            long address = getAddress(nextPosition);
+            int contiguousBytes = extents.countContiguousBytes(nextPosition, target.remaining());
+            int nearbyBytes = countNearbyBytes(nextPosition, target.remaining());
+            ByteBuffer part = target.slice(target.position(), Math.max(contiguousBytes, nearbyBytes));
+            if (nearbyBytes > contiguousBytes) {
+                readAcrossGaps(part, nextPosition);
+            } else {
+                openSegment(address).readBytes(part, Addresses.getPosition(address));
+            }
             target.position(target.position() + part.position());
             if (part.hasRemaining()) {
                 return;
@@ -68,6 +78,47 @@ final class ExtentReader implements ReadableFile {
         segmentFile = null;
         if (file != null) {
             file.close();
+        }
+    }
+
+    private long getAddress(long position) {
+        int index = extents.findExtent(position);
+        return extents.getAddress(index) + position - extents.getPosition(index);
+    }
+
+    /** Counts the bytes from {@code position} on, up to {@code maxBytes}, that only small gaps after large extents divide. */
+    private int countNearbyBytes(long position, int maxBytes) {
+        int index = extents.findExtent(position);
+        while (index + 1 < extents.getCount() && extents.getPosition(index + 1) < position + maxBytes) {
+            long gapBytes = extents.getAddress(index + 1) - extents.getAddress(index) - extents.getLength(index);
+            if (gapBytes < 0 || gapBytes > MAX_GAP_BYTES || extents.getLength(index) < MIN_BULK_EXTENT_BYTES) {
+                break;
+            }
+            index++;
+        }
+        return (int) Math.min(maxBytes, extents.getPosition(index) + extents.getLength(index) - position);
+    }
+
+    /** Fills {@code target} with one read of the file, and drops the gaps. */
+    private void readAcrossGaps(ByteBuffer target, long position) throws IOException {
+        long startAddress = getAddress(position);
+        int spanBytes = (int) (getAddress(position + target.remaining() - 1) + 1 - startAddress);
+        ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer(spanBytes);
+        try {
+            ByteBuffer span = buffer.nioBuffer(0, spanBytes);
+            openSegment(startAddress).readBytes(span, Addresses.getPosition(startAddress));
+            for (long nextPosition = position; target.hasRemaining(); ) {
+                int spanIndex = (int) (getAddress(nextPosition) - startAddress);
+                int length = Math.min(
+                        extents.countContiguousBytes(nextPosition, target.remaining()), span.position() - spanIndex);
+                if (length <= 0) {
+                    return;
+                }
+                target.put(span.slice(spanIndex, length));
+                nextPosition += length;
+            }
+        } finally {
+            buffer.release();
         }
     }
 

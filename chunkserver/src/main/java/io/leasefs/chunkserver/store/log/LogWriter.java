@@ -32,6 +32,9 @@ final class LogWriter {
     /** A batch of this size has amortized its sync, so the next one follows at once. */
     private static final int MAX_PACED_BATCH_BYTES = 4 << 20;
 
+    /** Bulk bytes stay out of a batch with urgent requests, unless they have done so this many times in a row. */
+    private static final int MAX_SKIPPED_SLICE_COUNT = 3;
+
     /** Charged per request, so that the byte limits bound the table too. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -71,6 +74,7 @@ final class LogWriter {
     private boolean isBusy;
     private EventLoop.@Nullable Timer lingerTimer;
     private boolean hasLingered;
+    private int skippedSliceCount;
 
     /** While set, only records without a payload are written, into the spare segment. */
     private boolean isDiskFull;
@@ -249,8 +253,11 @@ final class LogWriter {
         }
         hasLingered = false;
         List<Request> requests = new ArrayList<>();
-        takeRequests(foregroundQueue, BatchBudget.MAX_BATCH_BYTES, requests);
-        takeRequests(backgroundQueue, getSliceBytes(), requests);
+        takeForegroundRequests(requests);
+        if (requests.stream().noneMatch(Request::isUrgent) || ++skippedSliceCount > MAX_SKIPPED_SLICE_COUNT) {
+            skippedSliceCount = 0;
+            takeRequests(backgroundQueue, getSliceBytes(), requests);
+        }
         if (requests.isEmpty()) {
             isBusy = false;
             return;
@@ -320,6 +327,25 @@ final class LogWriter {
     private void skipToNextSegment() {
         isSegmentEndRequested = false;
         nextAddress = Addresses.createAddress(Addresses.getSegment(nextAddress) + 1, 0);
+    }
+
+    /** Of the appends that fill a slice it takes one, and lets other requests pass the rest. */
+    private void takeForegroundRequests(List<Request> requests) {
+        int sliceBytes = getSliceBytes();
+        List<Request> passedRequests = new ArrayList<>(0);
+        boolean hasLargeAppend = false;
+        for (long takenBytes = 0; takenBytes < BatchBudget.MAX_BATCH_BYTES && !foregroundQueue.isEmpty(); ) {
+            Request request = foregroundQueue.remove();
+            boolean isLarge = request.isUrgent() && request.payloadBytes() >= sliceBytes;
+            if (isLarge && hasLargeAppend) {
+                passedRequests.add(request);
+            } else {
+                hasLargeAppend |= isLarge;
+                requests.add(request);
+                takenBytes += request.payloadBytes() + REQUEST_OVERHEAD_BYTES;
+            }
+        }
+        passedRequests.reversed().forEach(foregroundQueue::addFirst);
     }
 
     private static void takeRequests(ArrayDeque<Request> queue, int limitBytes, List<Request> requests) {
