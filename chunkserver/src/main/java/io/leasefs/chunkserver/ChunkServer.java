@@ -139,7 +139,7 @@ public final class ChunkServer {
                 .setBootId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
         var grants = new GrantVerifier(loop, grantSigner, volumes.getState().seenPosition());
-        var readers = new ReaderConnections();
+        var readers = new ReaderConnections(network::getDescriptorLimit);
         ServerEndpoint endpoint = grants.signIpAddress(unsignedEndpoint);
         var table = new ReplicaTable();
         volumes.limitReplicaCount(table::getReplicaCount, settings.computeMaxReplicaCount(volumes.getDiskCount()));

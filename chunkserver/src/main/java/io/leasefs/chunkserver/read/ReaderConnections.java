@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.read;
 
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.transport.FileDescriptors;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the authenticated connections that only read or query within a third of the process's file descriptors, so
@@ -30,12 +30,17 @@ public final class ReaderConnections {
     }
 
     private final SequencedSet<Registration> registrations = new LinkedHashSet<>();
+    private final LongSupplier descriptorLimit;
+
+    public ReaderConnections(LongSupplier descriptorLimit) {
+        this.descriptorLimit = descriptorLimit;
+    }
 
     /** Counts a connection, which {@code closer} closes on {@code loop} if it is evicted. */
     public synchronized Registration registerConnection(EventLoop loop, Runnable closer) {
         var registration = new Registration(loop, closer);
         registrations.add(registration);
-        for (long limit = FileDescriptors.getLimit() / 3; registrations.size() > limit; ) {
+        for (long limit = descriptorLimit.getAsLong() / 3; registrations.size() > limit; ) {
             Registration oldest = registrations.removeFirst();
             oldest.loop.execute(oldest.closer);
         }

@@ -338,14 +338,16 @@ public final class ReplicaManager {
         StoredReplica existing = table.findReplica(chunkId);
         terminateStream(chunkId, createRemovalFailure(chunkId, "was replaced by a copy"));
         putReplica(replacement);
-        return existing == null ? completedFuture(null) : recordAnyError(existing, existing.deleteReplica());
+        return existing == null
+                ? completedFuture(null)
+                : volumes.getVolume(existing).deleteReplica(existing);
     }
 
-    /** A replica whose deletion fails or is interrupted is reported again after the next start. */
+    /** A replica whose deletion is interrupted is reported again after the next start. */
     private CompletableFuture<Void> discardReplica(StoredReplica replica, String reason) {
         terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), reason));
         table.removeReplica(replica.getChunkId());
-        return recordAnyError(replica, replica.deleteReplica());
+        return volumes.getVolume(replica).deleteReplica(replica);
     }
 
     /** Adds the replicas of a disk that has returned, in steps between which the loop serves packets. */
@@ -381,7 +383,7 @@ public final class ReplicaManager {
             putReplica(replica);
         }
         StoredReplica superseded = isPreferred ? existing : replica;
-        DiskTasks.handleCompletion(loop, recordAnyError(superseded, superseded.deleteReplica()), () -> {});
+        DiskTasks.handleCompletion(loop, volumes.getVolume(superseded).deleteReplica(superseded), () -> {});
     }
 
     private void putReplica(StoredReplica replica) {

@@ -205,7 +205,7 @@ final class CopyJob implements ReadListener, AppendListener {
     }
 
     private void deleteCopy(UnsealedReplica replica) {
-        DiskTasks.handleResult(copier.loop, replica.deleteReplica(), _ -> {}, getVolume()::reportError);
+        DiskTasks.handleCompletion(copier.loop, getVolume().deleteReplica(replica), () -> {});
     }
 
     private boolean isFencedCopy() {

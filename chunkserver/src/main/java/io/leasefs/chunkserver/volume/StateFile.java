@@ -2,8 +2,8 @@ package io.leasefs.chunkserver.volume;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.Crc32c;
+import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.LeaderTerm;

@@ -36,6 +36,8 @@ public final class Volume {
 
     private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
     private static final String STATE_PATH = "state";
+    private static final long MIN_DELETE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_DELETE_RETRY_NANOS = Duration.ofHours(1).toNanos();
     private static final int MAX_FAILED_CHECK_COUNT = 10;
     private static final Duration MAX_STALL = Duration.ofSeconds(60);
 
@@ -199,6 +201,29 @@ public final class Volume {
             startCheck();
         }
         return true;
+    }
+
+    /**
+     * Deletes a replica of this volume, and completes after the first attempt. If that fails, it tries again in the
+     * background, because a short outage of the disk would otherwise leak the space until the next load. Never fails.
+     */
+    public CompletableFuture<Void> deleteReplica(StoredReplica replica) {
+        return deleteReplica(replica, MIN_DELETE_RETRY_NANOS);
+    }
+
+    private CompletableFuture<Void> deleteReplica(StoredReplica replica, long retryNanos) {
+        return replica.deleteReplica().exceptionally(error -> {
+            IOException cause = DiskTasks.unwrapIoException(error);
+            LOG.warn("Cannot delete chunk {} on disk {}: {}", replica.getChunkId(), getName(), cause.toString());
+            reportError(cause);
+            if (!isFailed) {
+                long nextRetryNanos = Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS);
+                loop.schedule(
+                        retryNanos,
+                        () -> DiskTasks.handleCompletion(loop, deleteReplica(replica, nextRetryNanos), () -> {}));
+            }
+            return null;
+        });
     }
 
     /** Makes the next check write to the disk, unless {@code error} only says that the disk is full. */

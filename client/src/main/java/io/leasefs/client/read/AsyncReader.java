@@ -98,7 +98,8 @@ public final class AsyncReader {
 
     /** Returns a cursor at {@code offset}, which the caller must close. */
     public ReadCursor createCursor(long offset, boolean hasReadAhead) {
-        var window = new ReadAheadWindow(loop.getEventLoop()::getNanoTime, hasReadAhead ? group.getReadAheadBytes() : 0);
+        var window =
+                new ReadAheadWindow(loop.getEventLoop()::getNanoTime, hasReadAhead ? group.getReadAheadBytes() : 0);
         return new ReadCursor(this, group.getReadAheadBudget(), offset, window);
     }
 

@@ -32,4 +32,9 @@ public interface Network {
 
     /** Gives the IP address to connect to if the host name in {@code address} cannot be resolved. It may be empty. */
     default void addFallbackAddress(String address, ByteString ipAddress) {}
+
+    /** Returns how many connections and open files the process may have together. */
+    default long getDescriptorLimit() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -164,6 +164,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
         return controlPlane.createSharedChannel(address);
     }
 
+    @Override
+    public long getDescriptorLimit() {
+        return FileDescriptors.getLimit();
+    }
+
     /** Releases the ports and fails every connection. */
     @Override
     public void close() {

@@ -160,6 +160,24 @@ class DiskOutageTest extends ScenarioFixture {
     }
 
     @Test
+    void deletionThatFailsInShortOutageIsRepeated() throws IOException {
+        ChunkId chunkId = writeFile(PATH, 1000).getChunkId(0);
+        SimulatedChunkServer server = cluster.listSealedReplicaHolders(chunkId).getFirst();
+
+        getDisk(server).setFailed(true);
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+        waitUntil(() -> server.getReportedReplicas().isEmpty(), 4);
+        runForSeconds(1);
+        getDisk(server).setFailed(false);
+        runForSeconds(10);
+
+        assertThat(server.listReplicaFiles()).isEmpty();
+        server.restartProcess();
+        runForSeconds(3);
+        assertThat(server.getReportedReplicas()).isEmpty();
+    }
+
+    @Test
     void diskOfAnotherServerIsNotTakenBack() throws IOException {
         SimulatedChunkServer server = writeFileOnServersWithTwoDisks();
         getDisk(server).setFailed(true);

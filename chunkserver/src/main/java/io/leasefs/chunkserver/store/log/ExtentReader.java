@@ -1,10 +1,10 @@
 package io.leasefs.chunkserver.store.log;
 
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.buffer.ByteBuf;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ReadableFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
