@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
@@ -33,6 +34,7 @@ final class ShadedJarTest {
     Path temporaryDirectory;
 
     private boolean usesOldestHadoop;
+private final List<String> extraJars = new ArrayList<>();
 
     @Test
     void containsOnlyClassesInItsOwnPackage() throws IOException {
@@ -80,7 +82,20 @@ final class ShadedJarTest {
         assertThat(runShell("-checksum", ROOT_URI + "oldest")).contains("COMPOSITE-CRC32C", "e3069283");
     }
 
-    private void compileProgram(String className) throws Exception {
+    @Test
+void distcpVerifiesMigrationFromHdfsAndKeepsTimes() throws Exception {
+extraJars.addAll(listJars("migration-tools"));
+Stream.of("guava-", "failureaccess-", "commons-lang3-", "junit-jupiter-api-").map(ShadedJarTest::findJar).forEach(extraJars::add);
+compileProgram("MigrationProgram");
+
+assertThat(runJava("MigrationProgram", ROOT_URI + "migrated", temporaryDirectory.toString())).isEqualTo("copied 2\ncopied 1\ncopied 0\n1500000000000\n");
+}
+
+private static List<String> listJars(String directoryName) {
+return Stream.of(Path.of("target", directoryName).toFile().listFiles()).map(File::getAbsolutePath).toList();
+}
+
+private void compileProgram(String className) throws Exception {
         String sourceFile =
                 Path.of(Resources.getResource(className + ".java").toURI()).toString();
         String[] compilerArguments = {
@@ -153,10 +168,9 @@ final class ShadedJarTest {
     /** Hadoop's client jars do not bundle their logging API, so its jar comes with them. */
     private String getClasspath() {
         Stream<String> hadoopJars = usesOldestHadoop
-                ? Stream.of(Path.of("target/oldest-hadoop").toFile().listFiles())
-                        .map(File::getAbsolutePath)
+                ? listJars("oldest-hadoop").stream()
                 : Stream.of(findJar("hadoop-client-api-"), findJar("hadoop-client-runtime-"));
-        return Stream.concat(hadoopJars, Stream.of(findJar("leasefs-hadoop-"), findJar("slf4j-api-")))
+        return Streams.concat(hadoopJars, Stream.of(findJar("leasefs-hadoop-"), findJar("slf4j-api-")), extraJars.stream())
                 .collect(joining(File.pathSeparator, "", File.pathSeparator + temporaryDirectory));
     }
 
