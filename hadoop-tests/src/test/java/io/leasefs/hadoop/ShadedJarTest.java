@@ -34,7 +34,7 @@ final class ShadedJarTest {
     Path temporaryDirectory;
 
     private boolean usesOldestHadoop;
-private final List<String> extraJars = new ArrayList<>();
+    private final List<String> extraJars = new ArrayList<>();
 
     @Test
     void containsOnlyClassesInItsOwnPackage() throws IOException {
@@ -83,19 +83,24 @@ private final List<String> extraJars = new ArrayList<>();
     }
 
     @Test
-void distcpVerifiesMigrationFromHdfsAndKeepsTimes() throws Exception {
-extraJars.addAll(listJars("migration-tools"));
-Stream.of("guava-", "failureaccess-", "commons-lang3-", "junit-jupiter-api-").map(ShadedJarTest::findJar).forEach(extraJars::add);
-compileProgram("MigrationProgram");
+    void distcpVerifiesMigrationFromHdfsAndKeepsTimes() throws Exception {
+        extraJars.addAll(listJars("migration-tools"));
+        Stream.of("guava-", "failureaccess-", "commons-lang3-", "junit-jupiter-api-")
+                .map(ShadedJarTest::findJar)
+                .forEach(extraJars::add);
+        compileProgram("MigrationProgram");
 
-assertThat(runJava("MigrationProgram", ROOT_URI + "migrated", temporaryDirectory.toString())).isEqualTo("copied 2\ncopied 1\ncopied 0\n1500000000000\n");
-}
+        assertThat(runJava("MigrationProgram", ROOT_URI + "migrated", temporaryDirectory.toString()))
+                .isEqualTo("copied 2\ncopied 1\ncopied 0\n1500000000000\n");
+    }
 
-private static List<String> listJars(String directoryName) {
-return Stream.of(Path.of("target", directoryName).toFile().listFiles()).map(File::getAbsolutePath).toList();
-}
+    private static List<String> listJars(String directoryName) {
+        return Stream.of(Path.of("target", directoryName).toFile().listFiles())
+                .map(File::getAbsolutePath)
+                .toList();
+    }
 
-private void compileProgram(String className) throws Exception {
+    private void compileProgram(String className) throws Exception {
         String sourceFile =
                 Path.of(Resources.getResource(className + ".java").toURI()).toString();
         String[] compilerArguments = {
@@ -170,7 +175,8 @@ private void compileProgram(String className) throws Exception {
         Stream<String> hadoopJars = usesOldestHadoop
                 ? listJars("oldest-hadoop").stream()
                 : Stream.of(findJar("hadoop-client-api-"), findJar("hadoop-client-runtime-"));
-        return Streams.concat(hadoopJars, Stream.of(findJar("leasefs-hadoop-"), findJar("slf4j-api-")), extraJars.stream())
+        return Streams.concat(
+                        hadoopJars, Stream.of(findJar("leasefs-hadoop-"), findJar("slf4j-api-")), extraJars.stream())
                 .collect(joining(File.pathSeparator, "", File.pathSeparator + temporaryDirectory));
     }
 

@@ -31,9 +31,8 @@ public final class TrashIndex {
     private final TrashUsage deletedInodes = new TrashUsage(
             entry -> entry.cause() == DeletionCause.EXPIRED ? 0 : entry.size().getInodeCount());
     private final TrashUsage expiredFiles = new TrashUsage(entry -> entry.cause() == DeletionCause.EXPIRED ? 1 : 0);
-    private final TrashUsage bytes = new TrashUsage(entry -> entry.size().getIsLowerBound()
-            ? Math.max(1, entry.size().getByteCount())
-            : entry.size().getByteCount());
+    private final TrashUsage bytes =
+            new TrashUsage(entry -> Math.max(1, entry.size().getByteCount()));
     private long inodeCount;
     private long fileCount;
     private long byteCount;
@@ -90,7 +89,7 @@ public final class TrashIndex {
         return expiredFiles;
     }
 
-    /** Returns the byte counts of all entries. An entry of unknown size counts at least 1. */
+    /** Returns the byte counts of all entries. Each counts at least 1, so that a path's deletions are evicted in order. */
     public TrashUsage getBytes() {
         return bytes;
     }

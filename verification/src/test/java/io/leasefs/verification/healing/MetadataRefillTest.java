@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class MetadataRefillTest {
     private static final SeededContent CONTENT = new SeededContent(1);
-    private static final int IMAGE_VERSION = 4;
+    private static final int IMAGE_VERSION = 5;
+    private static final int PREVIOUS_IMAGE_VERSION = 4;
     private static final int IMAGE_VERSION_POSITION = 11;
 
     private static HealingFixture fixture;
@@ -61,14 +62,15 @@ final class MetadataRefillTest {
     void refusesToStartOnImageOfUnknownVersion() throws Exception {
         LocalNode server = stopServerWithImage();
         Path image = findLargestFile(server, "/image");
-        for (int version : List.of(IMAGE_VERSION - 1, IMAGE_VERSION + 1)) {
+        for (int version : List.of(PREVIOUS_IMAGE_VERSION - 1, IMAGE_VERSION + 1)) {
             flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
 
             fixture.runCommand(
                             "metadata-server",
                             "--config",
                             server.getConfigFile().toString())
-                    .assertFailure("format version %d, expected %d".formatted(version, IMAGE_VERSION));
+                    .assertFailure("format version %d, expected %d or %d"
+                            .formatted(version, PREVIOUS_IMAGE_VERSION, IMAGE_VERSION));
 
             assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
             flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
