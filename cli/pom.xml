@@ -63,9 +63,8 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
-      <artifactId>leasefs-client</artifactId>
+      <artifactId>leasefs-testkit</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,14 +1,15 @@
 package io.leasefs.client.recording;
 
-import static io.leasefs.client.recording.Clips.FRAGMENTED_MP4;
-import static io.leasefs.client.recording.Clips.H264_AND_AAC;
-import static io.leasefs.client.recording.Clips.MATROSKA;
-import static io.leasefs.client.recording.Clips.MPEG_TS;
 import static io.leasefs.client.recording.SyntheticContainers.PACKET_BYTES;
+import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
+import static io.leasefs.testkit.Clips.H264_AND_AAC;
+import static io.leasefs.testkit.Clips.MATROSKA;
+import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import io.leasefs.testkit.Clips;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.leasefs.verification.recording;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.client.recording.Clips;
+import io.leasefs.testkit.Clips;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.leasefs.client.recording;
+package io.leasefs.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
