@@ -12,6 +12,7 @@ import io.leasefs.cli.file.FsckCommand;
 import io.leasefs.cli.file.GetCommand;
 import io.leasefs.cli.file.HadoopClasspathCommand;
 import io.leasefs.cli.file.HoldCommand;
+import io.leasefs.cli.file.LinkCommand;
 import io.leasefs.cli.file.ListCommand;
 import io.leasefs.cli.file.MakeDirectoryCommand;
 import io.leasefs.cli.file.MoveCommand;
@@ -56,6 +57,7 @@ public final class Main {
             CatCommand.class,
             TailCommand.class,
             MountCommand.class,
+            LinkCommand.class,
             ListCommand.class,
             MakeDirectoryCommand.class,
             MoveCommand.class,

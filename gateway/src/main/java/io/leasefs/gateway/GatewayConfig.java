@@ -1,6 +1,7 @@
 package io.leasefs.gateway;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.http.HttpLimits;
 import io.leasefs.protocol.config.ConfigException;
@@ -25,7 +26,8 @@ public record GatewayConfig(
         Duration flushInterval,
         HttpLimits limits,
         int maxDownloadCount,
-        Duration drainTimeout) {
+        Duration drainTimeout,
+        CorsPolicy corsPolicy) {
     private static final String ADDRESS = "address";
     private static final String FLUSH_INTERVAL = "flush.interval";
     private static final String IDLE_TIMEOUT = "idle.timeout";
@@ -33,6 +35,7 @@ public record GatewayConfig(
     private static final String MAX_DOWNLOADS = "max.downloads";
     private static final String SEND_BUFFER_SIZE = "send.buffer.size";
     private static final String DRAIN_TIMEOUT = "drain.timeout";
+    private static final String CORS_ALLOWED_ORIGINS = "cors.allowed.origins";
 
     public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
             // A gateway has no token of its own.
@@ -42,6 +45,7 @@ public record GatewayConfig(
             .add(NodeCredentials.DIRECTORY_KEY)
             .add(MonitoringAddress.KEY)
             .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS, MAX_DOWNLOADS, SEND_BUFFER_SIZE, DRAIN_TIMEOUT)
+            .add(CORS_ALLOWED_ORIGINS)
             .build();
 
     private static final Duration MIN_DURATION = Duration.ofMillis(10);
@@ -73,7 +77,11 @@ public record GatewayConfig(
                 new HttpLimits(readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)), maxRequestCount, (int)
                         sendBufferBytes),
                 maxDownloadCount,
-                readDuration(file, DRAIN_TIMEOUT, Duration.ofSeconds(10)));
+                readDuration(file, DRAIN_TIMEOUT, Duration.ofSeconds(10)),
+                new CorsPolicy(
+                        file.hasKey(CORS_ALLOWED_ORIGINS)
+                                ? ImmutableSet.copyOf(file.getList(CORS_ALLOWED_ORIGINS, CorsPolicy::parseOrigin))
+                                : ImmutableSet.of()));
     }
 
     private static Duration readDuration(PropertiesFile file, String key, Duration defaultDuration)

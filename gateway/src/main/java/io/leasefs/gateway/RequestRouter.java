@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +26,13 @@ final class RequestRouter implements HttpServer.RequestHandler {
     private static final String FILES_PREFIX = "/files";
     private static final String READINESS_PATH = "/ready";
     private static final Set<String> UPLOAD_METHODS = Set.of("PUT", "POST", "PATCH");
+    private static final Pattern LINK_SIGNATURE = Pattern.compile("(?<= " + SignedLinks.PATH_PREFIX + "/)[^/ ]+");
 
     final DownloadHandler downloads;
     final LongAdder failedUploadCount = new LongAdder();
     private final LeaseFsClient sharedClient;
     private final RequestAdmission admission;
+    private final CorsPolicy corsPolicy;
     private final UploadHandler uploads;
     private final TusHandler resumableUploads;
 
@@ -40,6 +43,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             RequestAdmission admission) {
         this.sharedClient = sharedClient;
         this.admission = admission;
+        this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
         this.uploads = new UploadHandler(timer, config.flushInterval());
         this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits());
@@ -47,12 +51,20 @@ final class RequestRouter implements HttpServer.RequestHandler {
 
     @Override
     public void handleRequest(HttpExchange exchange) throws IOException {
+        if (corsPolicy.tryAnswerPreflight(exchange)) {
+            return;
+        }
         String requestPath = exchange.getPath();
         if (requestPath.equals(READINESS_PATH)) {
             sendReadiness(exchange);
         } else if (hasPrefix(requestPath, TusHandler.PATH_PREFIX)) {
             String path = parseFilePath(requestPath, TusHandler.PATH_PREFIX);
             admission.runUpload(exchange, _ -> resumableUploads.handleRequest(exchange, path));
+        } else if (hasPrefix(requestPath, SignedLinks.PATH_PREFIX)) {
+            admission.runDownload(exchange, _ -> {
+                SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient);
+                downloads.sendPath(exchange, access.client(), access.path());
+            });
         } else {
             handleFileRequest(exchange, requestPath);
         }
@@ -69,7 +81,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             failedUploadCount.increment();
             LOG.warn(
                     "Upload failed: {}: {}",
-                    exchange.describeRequest(),
+                    LINK_SIGNATURE.matcher(exchange.describeRequest()).replaceFirst("[redacted]"),
                     HttpExchange.sanitizeLogText(error.getMessage()));
         }
     }
@@ -89,7 +101,14 @@ final class RequestRouter implements HttpServer.RequestHandler {
                 exchange.deferResponseToPipeliningUploader();
                 exchange.sendEmptyResponse(HttpStatus.NO_CONTENT_204);
             }
-            default -> admission.runDownload(exchange, _ -> downloads.sendPath(exchange, client, path));
+            default ->
+                admission.runDownload(exchange, _ -> {
+                    if (exchange.hasParameter(SignedLinks.CREATION_PARAMETER)) {
+                        SignedLinks.sendNewLink(exchange, client, path);
+                    } else {
+                        downloads.sendPath(exchange, client, path);
+                    }
+                });
         }
     }
 

@@ -9,6 +9,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.leasefs.protocol.security.Token;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -58,6 +60,10 @@ public final class HttpExchange {
         void writeValue(JsonGenerator json) throws IOException;
     }
 
+    public interface TextWriter {
+        void writeText(Writer text) throws IOException;
+    }
+
     private final Request request;
     private final Response response;
     private final EndPoint endPoint;
@@ -100,14 +106,23 @@ public final class HttpExchange {
                 Strings.nullToEmpty(request.getHttpURI().getPath()));
     }
 
-    /** Returns the query parameters, and refuses any that is not in {@code knownNames} with status 400. */
-    public Map<String, String> getParameters(String... knownNames) throws HttpStatusException {
+    public boolean hasParameter(String name) throws HttpStatusException {
+        return decodeQuery().containsKey(name);
+    }
+
+    private Map<String, String> decodeQuery() throws HttpStatusException {
         var parameters = new HashMap<String, String>();
         try {
             UrlEncoded.decodeTo(Strings.nullToEmpty(request.getHttpURI().getQuery()), parameters::put, UTF_8);
         } catch (IllegalArgumentException _) {
             throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "the query is not percent-encoded UTF-8");
         }
+        return parameters;
+    }
+
+    /** Returns the query parameters, and refuses any that is not in {@code knownNames} with status 400. */
+    public Map<String, String> getParameters(String... knownNames) throws HttpStatusException {
+        Map<String, String> parameters = decodeQuery();
         for (String name : parameters.keySet()) {
             if (!List.of(knownNames).contains(name)) {
                 throw new HttpStatusException(
@@ -229,6 +244,14 @@ public final class HttpExchange {
         json.close();
     }
 
+    /** Streams an HTML page. If {@code writer} throws, the response is never completed. */
+    public void sendPage(TextWriter writer) throws IOException {
+        prepareResponse(HttpStatus.OK_200, "text/html; charset=utf-8");
+        var text = new OutputStreamWriter(Response.asBufferedOutputStream(request, response), UTF_8);
+        writer.writeText(text);
+        text.close();
+    }
+
     /** Sends the next {@code length} bytes of {@code source}. */
     public void sendStream(int status, String contentType, long length, BodySource source) throws IOException {
         prepareResponse(status, contentType);
@@ -265,10 +288,13 @@ public final class HttpExchange {
         resetConnection(endPoint);
     }
 
+    public boolean isFromFfmpeg() {
+        return getHeader("User-Agent").startsWith("Lavf/");
+    }
+
     /** Withholds a successful response from an ffmpeg that pipelines its uploads; see {@link DeferringEndPoint}. */
     public void deferResponseToPipeliningUploader() {
-        if (getHeader("User-Agent").startsWith("Lavf/")
-                && getHeader("Connection").equals("keep-alive")) {
+        if (isFromFfmpeg() && getHeader("Connection").equals("keep-alive")) {
             getSocket(endPoint).deferOutput();
         }
     }

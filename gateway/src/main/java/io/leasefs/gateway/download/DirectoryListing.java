@@ -5,16 +5,18 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.http.HttpExchange;
-import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
+import io.leasefs.protocol.error.NotFoundException;
 import java.io.IOException;
 import java.time.Instant;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Streams a directory as JSON, with one page of entries in memory. */
-final class DirectoryListing {
-    private DirectoryListing() {}
+/** Streams a directory as JSON, or as HTML to a browser, with one page of entries in memory. */
+record DirectoryListing(LeaseFsClient client, String path, ListingPage firstPage) {
+    private interface EntryVisitor {
+        void visitEntry(FileStatus entry) throws IOException;
+    }
 
     /** Sends nothing and returns false if {@code path} is a file. */
     static boolean trySendListing(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
@@ -25,32 +27,51 @@ final class DirectoryListing {
         if (new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
             return true;
         }
+        var listing = new DirectoryListing(client, path, firstPage);
+        if (exchange.getHeaderList("Accept").contains("text/html")) {
+            listing.sendPage(exchange);
+        } else {
+            listing.sendJson(exchange);
+        }
+        return true;
+    }
+
+    private void sendJson(HttpExchange exchange) throws IOException {
         exchange.sendJson(HttpStatus.OK_200, json -> {
             json.writeStartObject();
             json.writeStringField("path", path);
             json.writeArrayFieldStart("entries");
-            for (ListingPage page = firstPage; ; page = fetchNextPage(client, path, page)) {
-                for (FileStatus entry : page.entries()) {
-                    writeEntry(json, entry);
-                }
-                if (!page.hasMore()) {
-                    break;
-                }
-            }
+            visitEntries(entry -> writeEntry(json, entry));
             json.writeEndArray();
             json.writeEndObject();
         });
-        return true;
     }
 
-    private static ListingPage fetchNextPage(LeaseFsClient client, String path, ListingPage previousPage)
-            throws IOException {
-        ListingPage page =
-                client.listDirectoryPage(path, previousPage.entries().getLast().getName(), 0, false);
-        if (!page.isDirectory()) {
-            throw new HttpStatusException(HttpStatus.CONFLICT_409, path + " was replaced by a file");
+    private void sendPage(HttpExchange exchange) throws IOException {
+        exchange.setHeader("Content-Security-Policy", DirectoryPage.SECURITY_POLICY);
+        exchange.sendPage(writer -> {
+            var page = new DirectoryPage(writer, exchange.getPath());
+            page.writeHeader(path);
+            visitEntries(page::writeEntry);
+            page.writeFooter();
+        });
+    }
+
+    /** A directory that is deleted or replaced by a file between two pages has no further entries. */
+    private void visitEntries(EntryVisitor visitor) throws IOException {
+        for (ListingPage page = firstPage; page.isDirectory(); ) {
+            for (FileStatus entry : page.entries()) {
+                visitor.visitEntry(entry);
+            }
+            if (!page.hasMore()) {
+                return;
+            }
+            try {
+                page = client.listDirectoryPage(path, page.entries().getLast().getName(), 0, false);
+            } catch (NotFoundException _) {
+                return;
+            }
         }
-        return page;
     }
 
     private static void writeEntry(JsonGenerator json, FileStatus entry) throws IOException {

@@ -7,6 +7,7 @@ import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jetty.http.HttpStatus;
@@ -14,10 +15,12 @@ import org.eclipse.jetty.http.HttpStatus;
 /** Answers GET and HEAD for a path, from one state of it. */
 public final class DownloadHandler {
     private final FollowSender followSender;
+    private final Mp4Sender mp4Sender;
     private final LongAdder repeatedLookupCount = new LongAdder();
 
     public DownloadHandler(ScheduledExecutorService timer) {
         this.followSender = new FollowSender(timer);
+        this.mp4Sender = new Mp4Sender(followSender);
     }
 
     /** Returns how often a path was looked up again, because it was replaced between two steps of a request. */
@@ -77,10 +80,13 @@ public final class DownloadHandler {
 
     private void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
-        if (options.shouldFollow()) {
-            followSender.followFile(exchange, contentType, input, options.followOffset());
-        } else {
-            RangeSender.sendFile(exchange, contentType, input);
+        switch (options) {
+            case ReadOptions.Plain() -> RangeSender.sendFile(exchange, contentType, input);
+            case ReadOptions.FollowFromOffset(long offset) ->
+                followSender.followFile(exchange, contentType, input, offset);
+            case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);
+            case ReadOptions.Indexed(OptionalLong length) ->
+                mp4Sender.sendIndexedFile(exchange, contentType, input, length);
         }
     }
 }

@@ -52,10 +52,16 @@ final class FollowSender {
         ByteRange range = RangeSender.parseRange(
                 exchange, rangeHeader, visibleLength, isBounded ? visibleLength : MAX_LIVE_LENGTH);
         exchange.setHeader(
-                "Content-Range",
-                isLive ? "bytes %d-%d/*".formatted(range.first(), range.last()) : range.toHeaderValue(visibleLength));
+                "Content-Range", isLive ? formatLiveRange(exchange, range) : range.toHeaderValue(visibleLength));
         input.seek(offset + range.first());
         sendLiveBytes(exchange, HttpStatus.PARTIAL_CONTENT_206, contentType, range.getLength(), input, input::read);
+    }
+
+    /** ffmpeg reads the unknown length "*" as 0, and would take the next broken connection for the end of the file. */
+    private static String formatLiveRange(HttpExchange exchange, ByteRange range) {
+        return exchange.isFromFfmpeg()
+                ? range.toHeaderValue(MAX_LIVE_LENGTH)
+                : "bytes %d-%d/*".formatted(range.first(), range.last());
     }
 
     /** {@code source} reads from {@code input}, which is closed if the peer disconnects. */

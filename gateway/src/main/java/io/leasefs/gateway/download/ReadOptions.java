@@ -1,31 +1,66 @@
 package io.leasefs.gateway.download;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** The query parameters of a GET or HEAD request. */
-record ReadOptions(boolean shouldFollow, long followOffset) {
-    private static final String FOLLOW = "follow";
-    private static final String OFFSET = "offset";
+/** What the query parameters of a GET or HEAD request ask for. */
+sealed interface ReadOptions {
+    String FOLLOW = "follow";
+    String OFFSET = "offset";
+    String START = "start";
+    String INDEXED = "indexed";
+
+    record Plain() implements ReadOptions {}
+
+    record FollowFromOffset(long offset) implements ReadOptions {}
+
+    record FollowFromTime(double seconds) implements ReadOptions {}
+
+    record Indexed(OptionalLong length) implements ReadOptions {}
 
     static ReadOptions parseRequest(HttpExchange exchange) throws HttpStatusException {
-        Map<String, String> parameters = exchange.getParameters(FOLLOW, OFFSET);
+        Map<String, String> parameters = exchange.getParameters(FOLLOW, OFFSET, START, INDEXED);
         boolean shouldFollow = switch (parameters.getOrDefault(FOLLOW, "false")) {
             case "", "true", "1" -> true;
             case "false", "0" -> false;
             default -> throw createError(FOLLOW, "must be empty, true or false");
         };
-        Long offset = Longs.tryParse(parameters.getOrDefault(OFFSET, "0"));
-        if (offset == null || offset < 0) {
-            throw createError(OFFSET, "must be a nonnegative integer");
-        }
+        String indexed = parameters.get(INDEXED);
+        String start = parameters.get(START);
         if (parameters.containsKey(OFFSET) && !shouldFollow) {
             throw createError(OFFSET, "requires \"follow\"; otherwise use a Range header");
         }
-        return new ReadOptions(shouldFollow, offset);
+        if (indexed != null) {
+            if (parameters.size() > 1) {
+                throw createError(INDEXED, "must be the only one");
+            }
+            return new Indexed(
+                    indexed.isEmpty() ? OptionalLong.empty() : OptionalLong.of(parseCount(INDEXED, indexed)));
+        }
+        if (start != null) {
+            Double seconds = start.equals("end") ? Double.valueOf(Double.MAX_VALUE) : Doubles.tryParse(start);
+            if (seconds == null || seconds.isNaN() || seconds < 0 || !shouldFollow || parameters.containsKey(OFFSET)) {
+                throw createError(
+                        START, "must be a time in seconds or \"end\", with \"follow\" and without \"offset\"");
+            }
+            return new FollowFromTime(seconds);
+        }
+        return shouldFollow
+                ? new FollowFromOffset(parseCount(OFFSET, parameters.getOrDefault(OFFSET, "0")))
+                : new Plain();
+    }
+
+    private static long parseCount(String name, String text) throws HttpStatusException {
+        Long count = Longs.tryParse(text);
+        if (count == null || count < 0) {
+            throw createError(name, "must be a nonnegative integer");
+        }
+        return count;
     }
 
     private static HttpStatusException createError(String name, String problem) {

@@ -39,7 +39,7 @@ final class RecipeRunner implements AutoCloseable {
                 gateway.cluster.nodes().getCredentials().getAuthorityFile().toString());
         variables.put(
                 "TOKEN",
-                client.createToken("door-" + name, Set.of(Permission.WRITE), List.of("/cameras/door"))
+                client.createToken("door-" + name, Set.of(Permission.RECORD), List.of("/cameras/door"))
                         .revealText());
         variables.put(
                 "READ_TOKEN",

@@ -188,6 +188,18 @@ class ResumableUploadTest extends GatewayTestCase {
     }
 
     @Test
+    void cannotReopenHeldFile() throws Exception {
+        String location = createUpload("Upload-Defer-Length: 1");
+        sendPatch(first, location, 0, TEXT, "");
+        sendHead(second, location);
+        gateway.cluster.client().placeHold(path, "evidence");
+
+        assertThat(sendPatch(second, location, TEXT.length, TEXT, "").statusCode())
+                .isEqualTo(403);
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+    }
+
+    @Test
     void urlBindsFileAndToken() throws Exception {
         String location = createUpload("Upload-Defer-Length: 1");
         sendPatch(first, location, 0, TEXT, "");

@@ -24,16 +24,18 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** A headless Chromium, with {@code chromium} and {@code chromedriver} from the PATH. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
-    Browser() throws IOException, InterruptedException {
+    public Browser() throws IOException, InterruptedException {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findProgram("chromium"))
                 .addArguments(
                         "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-dev-shm-usage")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync")
                 .addArguments("--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*");
+        // The certificates of a test cluster have an authority of their own.
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             // Chromium refuses to start its sandbox as root.
             options.addArguments("--no-sandbox");
@@ -51,19 +53,28 @@ final class Browser implements AutoCloseable {
         driver.get("http://user:%s@%s/".formatted(token, node.getMonitoringAddress()));
     }
 
+    public void openUrl(String url) {
+        driver.get(url);
+    }
+
+    /** Returns the result of a JavaScript expression, after waiting for it if it is a promise. */
+    public String evaluateExpression(String expression) {
+        return String.valueOf(driver.executeScript("return " + expression));
+    }
+
     void setWindowWidth(int width) {
         driver.manage().window().setSize(new Dimension(width, 1800));
     }
 
     /** Reads all matching elements in one step, so that a refresh cannot intervene. */
-    List<String> getTexts(String selector) {
+    public List<String> getTexts(String selector) {
         Object texts = driver.executeScript(
                 "return [...document.querySelectorAll(arguments[0])].map(element => element.innerText)", selector);
         return ((List<?>) requireNonNull(texts)).stream().map(String::valueOf).toList();
     }
 
     /** Waits until the text of an element contains a match of {@code regex}. */
-    void waitForText(String selector, String regex) throws Exception {
+    public void waitForText(String selector, String regex) throws Exception {
         Predicate<String> hasMatch = Pattern.compile(regex, Pattern.DOTALL).asPredicate();
         try {
             Conditions.waitUntil(
@@ -74,7 +85,7 @@ final class Browser implements AutoCloseable {
         }
     }
 
-    void clickElement(String selector) {
+    public void clickElement(String selector) {
         driver.findElement(By.cssSelector(selector)).click();
     }
 
@@ -82,7 +93,7 @@ final class Browser implements AutoCloseable {
         driver.findElement(By.cssSelector(selector)).sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, text);
     }
 
-    boolean evaluateCondition(String expression) {
+    public boolean evaluateCondition(String expression) {
         return Objects.equals(driver.executeScript("return " + expression), true);
     }
 
@@ -91,7 +102,7 @@ final class Browser implements AutoCloseable {
         return Lists.transform(driver.manage().logs().get(LogType.BROWSER).getAll(), Object::toString);
     }
 
-    void saveScreenshot(String name) throws IOException {
+    public void saveScreenshot(String name) throws IOException {
         Files.write(Path.of("target", name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
     }
 

@@ -1,0 +1,68 @@
+package io.leasefs.gateway.download;
+
+import com.google.common.html.HtmlEscapers;
+import io.leasefs.client.FileStatus;
+import io.leasefs.http.UrlPaths;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** Writes a directory as HTML. Its links are relative, so that they also work below a signed link and behind a proxy. */
+final class DirectoryPage {
+    static final String SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+    private final Writer writer;
+    private final String linkPrefix;
+
+    /** {@code requestPath} is the URL's path, relative to which the browser resolves links. */
+    DirectoryPage(Writer writer, String requestPath) {
+        this.writer = writer;
+        this.linkPrefix = "./"
+                + (requestPath.endsWith("/")
+                        ? ""
+                        : UrlPaths.encodePath(requestPath.substring(requestPath.lastIndexOf('/') + 1)) + "/");
+    }
+
+    void writeHeader(String path) throws IOException {
+        writer.write("""
+            <!DOCTYPE html>
+            <html lang="en">
+            <meta charset="utf-8">
+            <meta name="viewport" content="width=device-width, initial-scale=1">
+            <title>%1$s</title>
+            <style>
+              :root { color-scheme: light dark; font-family: system-ui, sans-serif }
+              th, td { padding: .2em 1.5em .2em 0; text-align: left }
+              h1, td:first-child { overflow-wrap: anywhere }
+              th:nth-child(2), td:nth-child(2) { text-align: right }
+            </style>
+            <h1>%1$s</h1>
+            <table>
+            <tr><th>Name<th>Bytes<th>Modified<th>State
+            """.formatted(HtmlEscapers.htmlEscaper().escape(path)));
+        if (!path.equals("/")) {
+            writer.write("<tr><td><a href=\"%s../\">../</a>\n".formatted(linkPrefix));
+        }
+    }
+
+    void writeEntry(FileStatus entry) throws IOException {
+        String name = entry.getName() + (entry.isDirectory() ? "/" : "");
+        String url = linkPrefix + UrlPaths.encodePath(name);
+        String state = entry.isOpen() ? "recording <a href=\"%s?follow\">follow</a>".formatted(url) : "";
+        if (ContentTypes.getContentType(name).equals(ContentTypes.MP4)) {
+            state += " <a href=\"%s?indexed\">play</a>".formatted(url);
+        }
+        writer.write("<tr><td><a href=\"%s\">%s</a><td>%s<td>%s<td>%s\n"
+                .formatted(
+                        url,
+                        HtmlEscapers.htmlEscaper().escape(name),
+                        entry.isDirectory() ? "" : (entry.isLengthLowerBound() ? "at least " : "") + entry.length(),
+                        Instant.ofEpochMilli(entry.modificationTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
+                        state));
+    }
+
+    void writeFooter() throws IOException {
+        writer.write("</table>\n</html>\n");
+    }
+}

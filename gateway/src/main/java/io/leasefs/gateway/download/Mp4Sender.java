@@ -1,0 +1,110 @@
+package io.leasefs.gateway.download;
+
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.gateway.mp4.Mp4Index;
+import io.leasefs.gateway.mp4.Mp4Indexer;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.http.Validators;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Sends fragmented MP4 in forms that a browser plays at once. Without an index it reads every fragment's header first. */
+final class Mp4Sender {
+    private final Mp4Indexer indexer = new Mp4Indexer();
+    private final FollowSender followSender;
+
+    Mp4Sender(FollowSender followSender) {
+        this.followSender = followSender;
+    }
+
+    /** Sends the file with a segment index after its header, or unchanged if it cannot have one. */
+    void sendIndexedFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, OptionalLong pinnedLength)
+            throws IOException {
+        long length = pinnedLength.orElse(input.getLength());
+        if (length > input.getLength()) {
+            throw RangeSender.createRangeError(exchange, input.getLength());
+        }
+        if (pinnedLength.isEmpty() && input.isFileOpen()) {
+            // The index grows with the file and shifts every offset, so all requests of a player must name one length.
+            exchange.setHeader("Location", "?" + ReadOptions.INDEXED + "=" + length);
+            exchange.sendEmptyResponse(HttpStatus.TEMPORARY_REDIRECT_307);
+            return;
+        }
+        Validators validators = RangeSender.getValidators(input, length);
+        Optional<Mp4Index> index = indexer.findIndex(input.getFileId(), length, input::read);
+        if (index.isEmpty()) {
+            RangeSender.sendContent(exchange, contentType, length, validators, RangeSender.openFile(input));
+            return;
+        }
+        long headerLength = index.get().getHeaderLength();
+        ByteBuffer sidx = index.get().encodeSegmentIndex();
+        RangeSender.sendContent(
+                exchange,
+                ContentTypes.MP4,
+                index.get().getEndOffset() + sidx.limit(),
+                new Validators("\"%x-%x-indexed\"".formatted(input.getFileId(), length), validators.modificationTime()),
+                (startOffset, endOffset) -> {
+                    input.setExpectedEndOffset(Math.max(0, endOffset - sidx.limit()));
+                    return new SplicedFile(input, headerLength, sidx, headerLength, startOffset);
+                });
+    }
+
+    /** Sends the header, and follows the file from the last key frame at or before {@code startSeconds}. */
+    void followFromTime(HttpExchange exchange, LeaseFsInputStream input, double startSeconds) throws IOException {
+        Mp4Index index = indexer.findIndex(input.getFileId(), input.getLength(), input::read)
+                .orElseThrow(
+                        () -> new HttpStatusException(
+                                HttpStatus.BAD_REQUEST_400,
+                                "query parameter \"start\" requires a fragmented MP4 with default_base_moof and a flushed header"));
+        if (!new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
+            var content = new SplicedFile(
+                    input, index.getHeaderLength(), ByteBuffer.allocate(0), index.findOffset(startSeconds), 0);
+            followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
+        }
+    }
+
+    /** A file's first {@code headerLength} bytes, then {@code insertion}, then the file from {@code resumeOffset} on. */
+    private static final class SplicedFile implements HttpExchange.BodySource {
+        private final LeaseFsInputStream input;
+        private final long headerLength;
+        private final ByteBuffer insertion;
+        private final long resumeOffset;
+        private long position;
+
+        SplicedFile(
+                LeaseFsInputStream input, long headerLength, ByteBuffer insertion, long resumeOffset, long position) {
+            this.input = input;
+            this.headerLength = headerLength;
+            this.insertion = insertion;
+            this.resumeOffset = resumeOffset;
+            this.position = position;
+        }
+
+        @Override
+        public int readBytes(ByteBuffer target) throws IOException {
+            long insertionOffset = position - headerLength;
+            int byteCount;
+            if (insertionOffset < 0) {
+                byteCount = input.read(
+                        position,
+                        target.limit(target.position() + (int) Math.min(target.remaining(), -insertionOffset)));
+            } else if (insertionOffset < insertion.limit()) {
+                byteCount = Math.min(target.remaining(), insertion.limit() - (int) insertionOffset);
+                target.put(insertion.slice((int) insertionOffset, byteCount));
+            } else {
+                long fileOffset = resumeOffset + insertionOffset - insertion.limit();
+                if (input.getPosition() != fileOffset) {
+                    input.seek(fileOffset);
+                }
+                byteCount = input.read(target);
+            }
+            position += Math.max(0, byteCount);
+            return byteCount;
+        }
+    }
+}

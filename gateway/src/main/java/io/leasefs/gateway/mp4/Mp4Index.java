@@ -1,0 +1,135 @@
+package io.leasefs.gateway.mp4;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
+import io.leasefs.gateway.mp4.Mp4Track.Samples;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+
+/** The complete fragments in a prefix of a fragmented MP4 file. */
+public final class Mp4Index {
+    private static final int MAX_REFERENCE_COUNT = 0xFFFF;
+    private static final int SIDX_HEADER_BYTES = 40;
+    private static final int REFERENCE_BYTES = 12;
+    private static final int VERSION_1 = 1 << 24;
+    private static final int STARTS_WITH_KEY_FRAME = 0x9000_0000;
+
+    record Fragment(long endOffset, List<Samples> samples) {}
+
+    private final List<Mp4Track> tracks;
+    private final long headerLength;
+    private final ImmutableList<Fragment> fragments;
+
+    Mp4Index(List<Mp4Track> tracks, long headerLength, ImmutableList<Fragment> fragments) {
+        this.tracks = tracks;
+        this.headerLength = headerLength;
+        this.fragments = fragments;
+    }
+
+    /** Returns the offset after the moov box. */
+    public long getHeaderLength() {
+        return headerLength;
+    }
+
+    /** Returns the offset after the last fragment. */
+    public long getEndOffset() {
+        return fragments.isEmpty() ? headerLength : fragments.getLast().endOffset();
+    }
+
+    /** Returns the offset of the last fragment that starts with a key frame at or before {@code seconds}. */
+    public long findOffset(double seconds) {
+        Mp4Track track = tracks.getFirst();
+        return listSamples(track).stream()
+                .filter(samples -> samples.startsWithKeyFrame() && samples.startTime() <= seconds * track.timescale())
+                .mapToLong(Samples::fragmentOffset)
+                .reduce(headerLength, Math::max);
+    }
+
+    /**
+     * Returns sidx boxes for insertion after the moov box, which cover the file up to {@link #getEndOffset}. They list every
+     * fragment of every track, because ffmpeg's demuxer, which Chromium uses too, skips unlisted ones after a seek.
+     */
+    public ByteBuffer encodeSegmentIndex() {
+        ByteBuffer boxes = ByteBuffer.allocate(tracks.stream()
+                .mapToInt(track -> listSamples(track).size())
+                .map(count -> SIDX_HEADER_BYTES * Math.ceilDiv(count, MAX_REFERENCE_COUNT) + REFERENCE_BYTES * count)
+                .sum());
+        tracks.forEach(track -> encodeTrack(track, boxes));
+        return boxes.flip();
+    }
+
+    List<Mp4Track> getTracks() {
+        return tracks;
+    }
+
+    ImmutableList<Fragment> getFragments() {
+        return fragments;
+    }
+
+    Mp4Index truncateTo(long length) {
+        return new Mp4Index(
+                tracks,
+                headerLength,
+                fragments.stream()
+                        .takeWhile(fragment -> fragment.endOffset() <= length)
+                        .collect(ImmutableList.toImmutableList()));
+    }
+
+    private void encodeTrack(Mp4Track track, ByteBuffer boxes) {
+        List<Samples> allSamples = listSamples(track);
+        int count = allSamples.size();
+        long[] times = listSeekTimes(track, allSamples);
+        for (int index = 0; index < count; index++) {
+            Samples samples = allSamples.get(index);
+            if (index % MAX_REFERENCE_COUNT == 0) {
+                int referenceCount = Math.min(MAX_REFERENCE_COUNT, count - index);
+                int boxBytes = SIDX_HEADER_BYTES + REFERENCE_BYTES * referenceCount;
+                long firstOffset = boxes.remaining() - boxBytes + samples.fragmentOffset() - headerLength;
+                boxes.putInt(boxBytes)
+                        .put("sidx".getBytes(ISO_8859_1))
+                        .putInt(VERSION_1)
+                        .putInt((int) track.id())
+                        .putInt((int) track.timescale())
+                        .putLong(times[index])
+                        .putLong(firstOffset)
+                        .putInt(referenceCount);
+            }
+            long endOffset = index + 1 < count ? allSamples.get(index + 1).fragmentOffset() : getEndOffset();
+            boxes.putInt(Math.clamp(endOffset - samples.fragmentOffset(), 0, Integer.MAX_VALUE))
+                    .putInt(Math.clamp(times[index + 1] - times[index], 0, Integer.MAX_VALUE))
+                    .putInt(samples.startsWithKeyFrame() ? STARTS_WITH_KEY_FRAME : 0);
+        }
+    }
+
+    /**
+     * Returns the start time of each fragment, and the end time, such that a seek ends at a key frame. A fragment that starts
+     * with one gets the time up to the next such fragment. Its audio counts as starting no later than its video, or the
+     * demuxer would also load the fragment before.
+     */
+    private long[] listSeekTimes(Mp4Track track, List<Samples> allSamples) {
+        Mp4Track firstTrack = tracks.getFirst();
+        Map<Long, Samples> firstTrackSamples = Maps.uniqueIndex(listSamples(firstTrack), Samples::fragmentOffset);
+        long[] times = new long[allSamples.size() + 1];
+        times[allSamples.size()] =
+                allSamples.isEmpty() ? 0 : allSamples.getLast().endTime();
+        for (int index = allSamples.size() - 1; index >= 0; index--) {
+            Samples samples = allSamples.get(index);
+            Samples video = firstTrackSamples.get(samples.fragmentOffset());
+            long videoTime = video == null
+                    ? Long.MAX_VALUE
+                    : (long) ((double) video.startTime() * track.timescale() / firstTrack.timescale());
+            times[index] = samples.startsWithKeyFrame() ? Math.min(samples.startTime(), videoTime) : times[index + 1];
+        }
+        return times;
+    }
+
+    private List<Samples> listSamples(Mp4Track track) {
+        return fragments.stream()
+                .flatMap(fragment -> fragment.samples().stream())
+                .filter(samples -> samples.trackId() == track.id())
+                .toList();
+    }
+}

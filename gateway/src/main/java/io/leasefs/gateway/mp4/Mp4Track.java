@@ -1,0 +1,134 @@
+package io.leasefs.gateway.mp4;
+
+import static io.leasefs.gateway.mp4.Mp4Boxes.getChild;
+import static io.leasefs.gateway.mp4.Mp4Boxes.getLong;
+import static io.leasefs.gateway.mp4.Mp4Boxes.getUnsignedInt;
+import static io.leasefs.gateway.mp4.Mp4Boxes.hasLongFields;
+import static io.leasefs.gateway.mp4.Mp4Boxes.listChildren;
+
+import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One track of a fragmented MP4 file. Times are in its timescale. */
+record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampleFlags) {
+    private static final int MAX_TRACK_COUNT = 16;
+    private static final long VIDEO_HANDLER = 0x76696465;
+    private static final long SAMPLE_IS_NOT_SYNC = 0x10000;
+
+    // The flags of a tfhd box.
+    private static final int BASE_DATA_OFFSET = 0x1;
+    private static final int SAMPLE_DESCRIPTION_INDEX = 0x2;
+    private static final int DEFAULT_DURATION = 0x8;
+    private static final int DEFAULT_SIZE = 0x10;
+    private static final int DEFAULT_FLAGS = 0x20;
+
+    // The flags of a trun box.
+    private static final int DATA_OFFSET = 0x1;
+    private static final int FIRST_SAMPLE_FLAGS = 0x4;
+    private static final int SAMPLE_DURATION = 0x100;
+    private static final int SAMPLE_SIZE = 0x200;
+    private static final int SAMPLE_FLAGS = 0x400;
+    private static final int SAMPLE_TIME_OFFSET = 0x800;
+
+    /** The samples of one track in the fragment at {@code fragmentOffset}. */
+    record Samples(long trackId, long fragmentOffset, long startTime, long endTime, boolean startsWithKeyFrame) {}
+
+    /** Returns the tracks of a movie, the video tracks first. */
+    static List<Mp4Track> parseMovie(ByteBuffer moov) throws UnindexableException {
+        List<ByteBuffer> traks = listChildren(moov, "trak");
+        if (traks.isEmpty() || traks.size() > MAX_TRACK_COUNT) {
+            throw new UnindexableException("the file has " + traks.size() + " tracks");
+        }
+        var tracks = new ArrayList<Mp4Track>();
+        int videoTrackCount = 0;
+        for (ByteBuffer trak : traks) {
+            boolean isVideo = getUnsignedInt(getChild(getChild(trak, "mdia"), "hdlr"), 8) == VIDEO_HANDLER;
+            tracks.add(isVideo ? videoTrackCount++ : tracks.size(), parseTrack(trak, getChild(moov, "mvex")));
+        }
+        if (tracks.stream().map(Mp4Track::id).distinct().count() < tracks.size()) {
+            throw new UnindexableException("two tracks have the same id");
+        }
+        return tracks;
+    }
+
+    private static Mp4Track parseTrack(ByteBuffer trak, ByteBuffer mvex) throws UnindexableException {
+        long id = getFieldAfterTimes(getChild(trak, "tkhd"));
+        long timescale = getFieldAfterTimes(getChild(getChild(trak, "mdia"), "mdhd"));
+        for (ByteBuffer trex : listChildren(mvex, "trex")) {
+            if (getUnsignedInt(trex, 4) == id) {
+                return new Mp4Track(id, timescale, getUnsignedInt(trex, 12), getUnsignedInt(trex, 20));
+            }
+        }
+        throw new UnindexableException("track " + id + " has no trex box");
+    }
+
+    /** Returns null if the fragment has no samples of this track. */
+    @Nullable
+    Samples parseFragment(long fragmentOffset, ByteBuffer moof) throws UnindexableException {
+        Samples samples = null;
+        for (ByteBuffer traf : listChildren(moof, "traf")) {
+            ByteBuffer tfhd = getChild(traf, "tfhd");
+            if ((getUnsignedInt(tfhd, 0) & BASE_DATA_OFFSET) != 0) {
+                throw new UnindexableException("a fragment has absolute offsets; record with default_base_moof");
+            }
+            if (samples == null && getUnsignedInt(tfhd, 4) == id) {
+                samples = parseSamples(fragmentOffset, traf, tfhd);
+            }
+        }
+        return samples;
+    }
+
+    private Samples parseSamples(long fragmentOffset, ByteBuffer traf, ByteBuffer tfhd) throws UnindexableException {
+        long duration = getOptionalField(tfhd, 8, SAMPLE_DESCRIPTION_INDEX, DEFAULT_DURATION, defaultDuration);
+        long sampleFlags = getOptionalField(
+                tfhd, 8, SAMPLE_DESCRIPTION_INDEX | DEFAULT_DURATION | DEFAULT_SIZE, DEFAULT_FLAGS, defaultSampleFlags);
+        ByteBuffer tfdt = getChild(traf, "tfdt");
+        long startTime = hasLongFields(tfdt) ? getLong(tfdt, 4) : getUnsignedInt(tfdt, 4);
+        long endTime = startTime;
+        for (ByteBuffer trun : listChildren(traf, "trun")) {
+            endTime += sumDurations(trun, duration);
+        }
+        ByteBuffer firstRun = getChild(traf, "trun");
+        sampleFlags = getOptionalField(
+                firstRun,
+                8,
+                DATA_OFFSET | FIRST_SAMPLE_FLAGS | SAMPLE_DURATION | SAMPLE_SIZE,
+                SAMPLE_FLAGS,
+                sampleFlags);
+        sampleFlags = getOptionalField(firstRun, 8, DATA_OFFSET, FIRST_SAMPLE_FLAGS, sampleFlags);
+        return new Samples(id, fragmentOffset, startTime, endTime, (sampleFlags & SAMPLE_IS_NOT_SYNC) == 0);
+    }
+
+    private static long sumDurations(ByteBuffer trun, long defaultDuration) throws UnindexableException {
+        long sampleCount = getUnsignedInt(trun, 4);
+        if ((getUnsignedInt(trun, 0) & SAMPLE_DURATION) == 0) {
+            return sampleCount * defaultDuration;
+        }
+        int offset = 8 + countFieldBytes(trun, DATA_OFFSET | FIRST_SAMPLE_FLAGS);
+        int sampleBytes = countFieldBytes(trun, SAMPLE_DURATION | SAMPLE_SIZE | SAMPLE_FLAGS | SAMPLE_TIME_OFFSET);
+        long duration = 0;
+        for (long index = 0; index < sampleCount; index++, offset += sampleBytes) {
+            duration += getUnsignedInt(trun, offset);
+        }
+        return duration;
+    }
+
+    /** Returns the field that {@code flag} announces, which follows those of {@code earlierFlags} that are present. */
+    private static long getOptionalField(ByteBuffer box, int offset, int earlierFlags, int flag, long defaultValue)
+            throws UnindexableException {
+        return countFieldBytes(box, flag) == 0
+                ? defaultValue
+                : getUnsignedInt(box, offset + countFieldBytes(box, earlierFlags));
+    }
+
+    private static int countFieldBytes(ByteBuffer box, int flags) throws UnindexableException {
+        return 4 * Long.bitCount(getUnsignedInt(box, 0) & flags);
+    }
+
+    private static long getFieldAfterTimes(ByteBuffer box) throws UnindexableException {
+        return getUnsignedInt(box, hasLongFields(box) ? 20 : 12);
+    }
+}

@@ -1,0 +1,124 @@
+package io.leasefs.gateway.mp4;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class Mp4IndexerTest {
+    private static final byte[] HEADER = createBox(
+            "moov",
+            createBox(
+                    "trak",
+                    createBox("tkhd", encodeInts(0, 0, 0, 1)),
+                    createBox(
+                            "mdia",
+                            createBox("mdhd", encodeInts(0, 0, 0, 1000)),
+                            createBox("hdlr", encodeInts(0, 0), "vide".getBytes(ISO_8859_1)))),
+            createBox("mvex", createBox("trex", encodeInts(0, 1, 1, 40, 0, 0))));
+
+    @Test
+    void ignoresFragmentsInsideMediaData() throws IOException {
+        byte[] decoys = Bytes.concat(IntStream.range(0, 3000)
+                .mapToObj(_ -> createFragment(999, new byte[16]))
+                .toArray(byte[][]::new));
+        byte[] file = createFile(40, decoys);
+        int fragmentBytes = createFragment(0, decoys).length;
+
+        Mp4Index index = findIndex(new Mp4Indexer(), file, file.length).orElseThrow();
+
+        assertThat(index.getFragments()).hasSize(40);
+        assertThat(index.findOffset(30.5)).isEqualTo(HEADER.length + 30L * fragmentBytes);
+    }
+
+    @Test
+    void indexOfPrefixDoesNotDependOnCache() throws IOException {
+        byte[] file = createFile(5, new byte[20]);
+        var sharedIndexer = new Mp4Indexer();
+        var random = new Random(1);
+        for (int round = 0; round < 1000; round++) {
+            int length = random.nextInt(file.length + 1);
+            Optional<Mp4Index> index = findIndex(new Mp4Indexer(), file, length);
+            assertThat(findIndex(sharedIndexer, file, length).map(Mp4Index::encodeSegmentIndex))
+                    .isEqualTo(index.map(Mp4Index::encodeSegmentIndex));
+            assertThat(index.map(value -> value.getFragments().size()))
+                    .isEqualTo(
+                            length < HEADER.length
+                                    ? Optional.empty()
+                                    : Optional.of((length - HEADER.length) / createFragment(0, new byte[20]).length));
+        }
+    }
+
+    @Test
+    void continuesInSecondBoxBeyondReferenceLimit() throws IOException {
+        byte[] file = createFile(70_000, new byte[8]);
+        ByteBuffer sidx =
+                findIndex(new Mp4Indexer(), file, file.length).orElseThrow().encodeSegmentIndex();
+
+        ByteBuffer secondBox = sidx.position(sidx.getInt(0)).slice();
+        assertThat(sidx.getLong(28)).as("first_offset").isEqualTo(secondBox.limit());
+        assertThat(secondBox.getLong(20)).as("earliest_presentation_time").isEqualTo(65_535_000);
+        assertThat(secondBox.getLong(28)).as("first_offset").isEqualTo(65_535L * createFragment(0, new byte[8]).length);
+        assertThat(secondBox.getInt(36)).as("reference_count").isEqualTo(70_000 - 65_535);
+    }
+
+    @Test
+    void damagedFileGetsIndexWithinItsLengthOrNone() throws IOException {
+        byte[] file = createFile(3, new byte[20]);
+        for (int offset = 0; offset < file.length; offset++) {
+            for (int value : new int[] {0, 1, 0x7F, 0xFF}) {
+                byte[] damaged = Arrays.copyOf(file, file.length);
+                damaged[offset] = (byte) value;
+                findIndex(new Mp4Indexer(), damaged, damaged.length).ifPresent(index -> {
+                    assertThat(index.findOffset(1)).isBetween(index.getHeaderLength(), index.getEndOffset());
+                    assertThat(index.getEndOffset() + index.encodeSegmentIndex().limit())
+                            .isLessThanOrEqualTo(file.length + 76);
+                });
+            }
+        }
+    }
+
+    private static Optional<Mp4Index> findIndex(Mp4Indexer indexer, byte[] file, int length) throws IOException {
+        return indexer.findIndex(1, length, (offset, target) -> {
+            if (target.hasRemaining()) {
+                target.put(ByteBuffer.wrap(file, 0, length).slice((int) offset, target.remaining()));
+            }
+        });
+    }
+
+    private static byte[] createFile(int seconds, byte[] mediaData) {
+        return Bytes.concat(
+                HEADER,
+                Bytes.concat(IntStream.range(0, seconds)
+                        .mapToObj(second -> createFragment(second, mediaData))
+                        .toArray(byte[][]::new)));
+    }
+
+    private static byte[] createFragment(int second, byte[] mediaData) {
+        byte[] traf = createBox(
+                "traf",
+                createBox("tfhd", encodeInts(0x20000, 1)),
+                createBox("tfdt", encodeInts(0, 1000 * second)),
+                createBox("trun", encodeInts(0, 25)));
+        return Bytes.concat(
+                createBox("moof", createBox("mfhd", encodeInts(0, second)), traf), createBox("mdat", mediaData));
+    }
+
+    private static byte[] createBox(String type, byte[]... children) {
+        byte[] payload = Bytes.concat(children);
+        return Bytes.concat(encodeInts(8 + payload.length), type.getBytes(ISO_8859_1), payload);
+    }
+
+    private static byte[] encodeInts(int... values) {
+        ByteBuffer bytes = ByteBuffer.allocate(4 * values.length);
+        bytes.asIntBuffer().put(values);
+        return bytes.array();
+    }
+}
