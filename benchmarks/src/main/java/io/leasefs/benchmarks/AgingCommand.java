@@ -40,7 +40,7 @@ final class AgingCommand extends ReportCommand {
     @Option(names = "--compaction", paramLabel = "MODE", description = "lazy or eager. Default: lazy.")
     CompactionMode compactionMode = CompactionMode.LAZY;
 
-    @Option(names = "--scrub", description = "Also scrub, at the default rate limit.")
+    @Option(names = "--scrub", description = "Also scrub, at the pace that a disk of 24 TB needs.")
     boolean isScrubbing;
 
     @Option(names = "--seed", paramLabel = "NUMBER", description = "The random seed. Default: ${DEFAULT-VALUE}.")

@@ -37,6 +37,7 @@ public final class BenchmarkMain {
                 EditsCommand.class,
                 LeasesCommand.class,
                 AgingCommand.class,
+                RestartCommand.class,
                 ScaleCommand.FailoverCommand.class,
                 ScaleCommand.BackgroundCommand.class,
                 EmulateCommand.class,

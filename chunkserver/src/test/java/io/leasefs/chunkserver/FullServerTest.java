@@ -1,12 +1,16 @@
 package io.leasefs.chunkserver;
 
+import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
 import static io.leasefs.chunkserver.ChunkServerFixture.TERM;
+import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
 import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.testkit.SimulatedDisk;
 import java.time.Duration;
@@ -36,6 +40,25 @@ final class FullServerTest {
             fixture.waitUntil(() -> server.getReports().usage.getAvailableBytes() > 0);
         }
         fixture.writeSealedChunk(4, 100);
+    }
+
+    @Test
+    void verifiesAtFenceWhatStartUpDidNotRead() {
+        var fixture = new ChunkServerFixture(createSettings(1 << 20, 1L << 30), StoreType.LOG);
+        fixture.writeChunk(0, 1_040_000);
+        fixture.head.restartServer();
+        fixture.scheduler.runFor(Duration.ofSeconds(2));
+        for (SimulatedDisk disk : fixture.head.disks) {
+            if (disk.listFileSizes().containsKey("log/1.segment")) {
+                disk.flipBit("log/1.segment", 500_000);
+            }
+        }
+        fixture.head.restartServer();
+
+        FenceResult result = fixture.head.fenceReplica(0, PIPELINE_ID, VERSION + 1);
+
+        assertThat(result.hasDamage()).isTrue();
+        assertThat(result.getDurable().getEndOffset()).isLessThan(500_000);
     }
 
     @Test
@@ -70,7 +93,7 @@ final class FullServerTest {
                 scrubBytesPerSecond,
                 1 << 20,
                 128 << 20,
-                1 << 20,
+                256 << 10,
                 16_384,
                 CompactionMode.LAZY,
                 heapBytes);

@@ -45,6 +45,8 @@ public record AgingBenchmark(
         scheduleRead(server);
         var scrubber = new ModelledScrubber(server, retention);
         if (isScrubbing) {
+            feeds.enableChecksums();
+            server.disk().setKeptContent(SparseDisk.KeptContent.ALL);
             scrubber.scrubNextReplica();
         }
         Duration fillTime = Duration.ofMillis(capacityBytes * 1000 / ModelledFeeds.BYTES_PER_SECOND);
@@ -53,7 +55,7 @@ public record AgingBenchmark(
             periods.add(
                     measurePeriod(server, feeds, retention, scrubber, index < 2 ? fillTime.dividedBy(2) : fillTime));
         }
-        return new AgingReport(pattern, periods, List.of());
+        return new AgingReport(pattern, periods, scrubber.getErrors());
     }
 
     private Period measurePeriod(

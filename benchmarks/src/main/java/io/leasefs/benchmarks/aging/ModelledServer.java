@@ -14,6 +14,11 @@ record ModelledServer(
     /** Has one arena with chunks of 64 MiB. The default pool would allocate and clear a chunk for most large flushes. */
     static final PooledByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true, 0, 1, 8192, 13, 0, 0, false);
 
+    static {
+        // Never released, because the pool frees a chunk that becomes empty.
+        ALLOCATOR.directBuffer(1 << 20);
+    }
+
     /** Returns a server with an empty store, which is loaded. */
     static ModelledServer formatServer(long capacityBytes, CompactionMode compactionMode, long seed)
             throws IOException {

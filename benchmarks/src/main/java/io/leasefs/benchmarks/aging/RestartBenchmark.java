@@ -24,6 +24,10 @@ import java.util.stream.Stream;
 public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
     private static final int CHUNK_BYTES = 64 << 20;
     private static final int FILL_FLUSH_BYTES = 2 << 20;
+
+    /** Too large for defragmentation, whose steps would count as the delay of the checkpoint. */
+    private static final int PROBE_FLUSH_BYTES = 140 << 10;
+
     private static final double LIVE_FRACTION = 0.95;
     private static final long SPARE_CAPACITY_BYTES = 100_000_000_000L;
 
@@ -118,11 +122,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
 
     private void recordUntilCrash(SparseDisk disk, int index) {
         ModelledServer server = ModelledServer.attachDisk(disk, CompactionMode.LAZY, seed + index + 1);
-        for (StoredReplica replica : server.loop().waitFor(server.store().loadReplicas())) {
-            if (replica instanceof UnsealedReplica) {
-                server.loop().waitFor(replica.deleteReplica());
-            }
-        }
+        server.loop().waitFor(server.store().loadReplicas());
         var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
         feeds.enableChecksums();
         disk.setKeptContent(KeptContent.ALL);
@@ -142,6 +142,11 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         double diskSeconds = server.loop().getNanoTime() / 1e9;
         long readBytes = disk.getReadBytes() - startReadBytes;
         double heapBytesPerReplica = (double) (measureHeapBytes() - startHeapBytes) / table.getSize();
+        table.listValues(null, Integer.MAX_VALUE).stream()
+                .filter(replica -> replica instanceof UnsealedReplica)
+                .map(StoredReplica::deleteReplica)
+                .toList()
+                .forEach(server.loop()::waitFor);
         return new Restart(
                 diskSeconds, processorSeconds, readBytes, heapBytesPerReplica, measureCheckpointDelay(server));
     }
@@ -158,7 +163,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         }
     }
 
-    /** Flushes 4 KiB at random intervals on an otherwise idle disk. The shortest wait is that of the flush itself. */
+    /** Flushes at random intervals on an otherwise idle disk. The shortest wait is that of the flush itself. */
     private static double measureCheckpointDelay(ModelledServer server) {
         SimulatedLoop loop = server.loop();
         var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
@@ -166,7 +171,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         var waitsNanos = new LongSummaryStatistics();
         for (long endNanos = loop.getNanoTime() + PROBE_TIME.toNanos(); loop.getNanoTime() < endNanos; ) {
             long startNanos = loop.getNanoTime();
-            appendAndWait(server, feeds, List.of(replica), 4096);
+            appendAndWait(server, feeds, List.of(replica), PROBE_FLUSH_BYTES);
             waitsNanos.accept(loop.getNanoTime() - startNanos);
             loop.runFor(Duration.ofNanos(loop.getRandom().nextLong(20_000_000)));
         }

@@ -36,7 +36,7 @@ public final class OpenReplica {
         this.isCreatedByThisProcess = isCreatedByThisProcess;
         this.hasPackets = !stored.getDurable().equals(Progress.getDefaultInstance());
         this.isFenced = stored.getHeader().isFenced();
-        this.isVerified = !isCreatedByThisProcess;
+        this.isVerified = !isCreatedByThisProcess && !stored.hasRestoredIndex();
     }
 
     /** Any thread may call it. */

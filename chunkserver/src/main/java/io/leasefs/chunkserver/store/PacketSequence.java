@@ -11,6 +11,16 @@ public final class PacketSequence {
     private long endOffset;
     private long flushPoint;
 
+    /** Returns a sequence that continues packets with {@code progress}. */
+    public static PacketSequence fromProgress(Progress progress) {
+        var sequence = new PacketSequence();
+        sequence.isEmpty = false;
+        sequence.startOffset = progress.getStartOffset();
+        sequence.endOffset = progress.getEndOffset();
+        sequence.flushPoint = progress.getFlushPoint();
+        return sequence;
+    }
+
     /** Adds the verified packet at {@code index}, and returns false, without a change, if it leaves a gap or overlaps. */
     public boolean addPacket(ByteBuf buffer, int index) {
         long packetOffset = Packets.getStartOffset(buffer, index);

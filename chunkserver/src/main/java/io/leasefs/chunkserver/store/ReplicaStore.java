@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ReplicaStore {
     /**
-     * Returns the inventory, and must complete before any other call. Every unsealed replica in it is verified,
+     * Returns the inventory, and must complete before any other call. Every unsealed replica in it is verified unless it {@link UnsealedReplica#hasRestoredIndex}, and is
      * durable and closed to appends. The packets of sealed replicas are not read.
      */
     CompletableFuture<List<StoredReplica>> loadReplicas();

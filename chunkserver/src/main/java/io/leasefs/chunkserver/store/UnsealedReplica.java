@@ -18,6 +18,9 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
     @Nullable
     ReplicaDamage getDamage();
 
+    /** Returns whether the load took the first packets from a stored index, instead of reading and verifying them. */
+    boolean hasRestoredIndex();
+
     /** Returns whether a write or a sync failed. A failed replica is never synced again. */
     boolean isFailed();
 

@@ -7,14 +7,18 @@ import io.leasefs.chunkserver.store.CompactSortedMap;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.AppendRecord;
 import io.leasefs.chunkserver.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ final class Catalog {
     private final CompactSortedMap<Long, SealedLogReplica> sealedReplicas =
             new CompactSortedMap<>(SealedLogReplica::getSerialNumber);
     private final SegmentTable segments = new SegmentTable();
+    private final Long2ObjectMap<Supplier<@Nullable PacketIndex>> indexSources = new Long2ObjectOpenHashMap<>();
     private final LogReplicaStore store;
 
     /** Null until the first checkpoint begins. */
@@ -58,6 +63,18 @@ final class Catalog {
         }
         SealedLogReplica replica = sealedReplicas.findValue(serialNumber);
         return replica == null ? null : replica.createEntry();
+    }
+
+    /** Sets where {@link #findIndex} gets the index of an unsealed replica, until its seal or its removal. */
+    void setIndexSource(long serialNumber, Supplier<@Nullable PacketIndex> source) {
+        indexSources.put(serialNumber, source);
+    }
+
+    /** Returns an index of synced, intact packets at the start of an unsealed replica, or null if none is known. */
+    @Nullable
+    PacketIndex findIndex(long serialNumber) {
+        Supplier<@Nullable PacketIndex> source = indexSources.get(serialNumber);
+        return source == null ? null : source.get();
     }
 
     SealedLogReplica getSealedReplica(long serialNumber) {
@@ -125,7 +142,16 @@ final class Catalog {
                     storeEntry(new Unsealed(serialNumber, record.getHeader(), extents));
                 }
             }
-            case EXTENTS -> putEntry(new Unsealed(serialNumber, null, ExtentMap.decodeExtents(record.getExtents())));
+            case EXTENTS -> {
+                indexSources.remove(serialNumber);
+                putEntry(new Unsealed(serialNumber, null, ExtentMap.decodeExtents(record.getExtents())));
+            }
+            case INDEX -> {
+                PacketIndex index = IndexRecords.decodeIndex(record.getIndex());
+                if (entry instanceof Unsealed) {
+                    setIndexSource(serialNumber, () -> index);
+                }
+            }
             case SEAL -> {
                 if (entry != null) {
                     putEntry(new Sealed(
@@ -164,6 +190,7 @@ final class Catalog {
     void removeEntry(long serialNumber) {
         releaseEntry(findEntry(serialNumber));
         unsealedEntries.remove(serialNumber);
+        indexSources.remove(serialNumber);
         sealedReplicas.removeValue(serialNumber);
         recordChange(serialNumber);
     }
@@ -181,6 +208,7 @@ final class Catalog {
                 if (replica == null) {
                     sealedReplicas.putValue(new SealedLogReplica(store, sealed));
                     unsealedEntries.remove(serialNumber);
+                    indexSources.remove(serialNumber);
                 } else {
                     replica.updateEntry(sealed);
                 }

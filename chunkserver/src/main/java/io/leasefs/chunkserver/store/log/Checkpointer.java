@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
+import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SegmentRecord;
@@ -39,8 +40,16 @@ final class Checkpointer {
 
     private static final int EXTENTS_PER_REPLICA = 4;
     private static final int MIN_REWRITE_BYTES = 64 << 10;
+
+    /** Start-up reads an unsealed replica below this size in about the time of a few seeks, so its index is not stored. */
+    private static final int MIN_INDEXED_BYTES = 1 << 20;
+
     private static final Duration START_DELAY = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+    /** The state of a replica at one instant. Only an unsealed one may have an {@code index}. */
+    private record ReplicaState(
+            CatalogEntry entry, @Nullable PacketIndex index) {}
 
     private final OpenLog log;
     private final Catalog catalog;
@@ -141,8 +150,8 @@ final class Checkpointer {
             return completedFuture(null);
         }
         Checkpoint.Builder frame = Checkpoint.newBuilder().setIsPartial(true);
-        CompletableFuture<Void> appended =
-                target.appendFrame(() -> encodeFrame(frame, Lists.transform(replicas, SealedLogReplica::createEntry)));
+        CompletableFuture<Void> appended = target.appendFrame(() -> encodeFrame(
+                frame, Lists.transform(replicas, replica -> new ReplicaState(replica.createEntry(), null))));
         // A short frame ends the pass, which new seals could otherwise prolong without limit.
         return replicas.size() < FRAME_REPLICA_COUNT
                 ? appended
@@ -166,11 +175,14 @@ final class Checkpointer {
                     .setPayloadBytes(segment.payloadBytes)
                     .setSizeBytes(segment.sizeBytes));
         }
-        var entries = new ArrayDeque<CatalogEntry>();
+        var entries = new ArrayDeque<ReplicaState>();
         for (long serialNumber : serialNumbers.toLongArray()) {
             CatalogEntry entry = catalog.findEntry(serialNumber);
             if (entry != null) {
-                entries.add(entry);
+                PacketIndex index = catalog.findIndex(serialNumber);
+                boolean isIndexed =
+                        index != null && index.packetBytes() >= Math.min(MIN_INDEXED_BYTES, minIntervalBytes);
+                entries.add(new ReplicaState(entry, isIndexed ? index : null));
             } else {
                 lastFrame.addRecords(
                         LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true));
@@ -188,12 +200,14 @@ final class Checkpointer {
     }
 
     private static CompletableFuture<Void> appendEntries(
-            CheckpointWriter target, ArrayDeque<CatalogEntry> entries, Checkpoint.Builder lastFrame) {
-        List<CatalogEntry> frameEntries = new ArrayList<>();
+            CheckpointWriter target, ArrayDeque<ReplicaState> entries, Checkpoint.Builder lastFrame) {
+        List<ReplicaState> frameEntries = new ArrayList<>();
         for (int weight = 0; weight < FRAME_REPLICA_COUNT && !entries.isEmpty(); weight++) {
-            frameEntries.add(entries.remove());
-            if (frameEntries.getLast() instanceof Unsealed unsealed) {
-                weight += unsealed.extents().getCount() / EXTENTS_PER_REPLICA;
+            ReplicaState state = entries.remove();
+            frameEntries.add(state);
+            if (state.entry() instanceof Unsealed unsealed) {
+                int entryCount = state.index() == null ? 0 : state.index().entryCount();
+                weight += (unsealed.extents().getCount() + entryCount / 2) / EXTENTS_PER_REPLICA;
             }
         }
         if (entries.isEmpty()) {
@@ -203,8 +217,13 @@ final class Checkpointer {
                 .thenCompose(_ -> appendEntries(target, entries, lastFrame));
     }
 
-    private static Checkpoint encodeFrame(Checkpoint.Builder frame, List<? extends CatalogEntry> entries) {
-        entries.forEach(entry -> frame.addAllRecords(entry.encodeRecords()));
+    private static Checkpoint encodeFrame(Checkpoint.Builder frame, List<ReplicaState> states) {
+        for (ReplicaState state : states) {
+            frame.addAllRecords(state.entry().encodeRecords());
+            if (state.index() != null) {
+                frame.addRecords(state.entry().createRecord().setIndex(IndexRecords.encodeIndex(state.index())));
+            }
+        }
         return frame.build();
     }
 }

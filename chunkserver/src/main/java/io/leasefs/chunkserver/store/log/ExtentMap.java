@@ -96,6 +96,18 @@ final class ExtentMap {
         return length == 0 ? this : appendExtent(Addresses.LOST_ADDRESS, length);
     }
 
+    /** Returns the extents of the bytes from {@code startPosition} on, numbered from 0. */
+    ExtentMap skipBytes(long startPosition) {
+        ExtentMap map = EMPTY;
+        for (int index = 0; index < count; index++) {
+            long skippedBytes = Math.max(0, startPosition - positions[index]);
+            if (skippedBytes < getLength(index)) {
+                map = map.appendExtent(addresses[index] + skippedBytes, getLength(index) - (int) skippedBytes);
+            }
+        }
+        return map;
+    }
+
     ExtentMap moveExtents(MoveRecord move) {
         var newAddressesByOld = new Long2LongOpenHashMap();
         for (int index = 0; index < move.getOldAddressesCount(); index++) {

@@ -201,7 +201,7 @@ public final class LogReplicaStore implements ReplicaStore {
         for (Unsealed entry : catalog.listUnsealedEntries()) {
             UnsealedLogReplica replica = UnsealedLogReplica.fromEntry(this, entry);
             unsealedReplicas.add(replica);
-            sweep.addConsumer(entry.extents(), replica::preloadPackets);
+            sweep.addConsumer(replica.restoreCheckpointedIndex(), replica::preloadPackets);
         }
         return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, () -> {
                     while (sweep.hasNextRange()) {

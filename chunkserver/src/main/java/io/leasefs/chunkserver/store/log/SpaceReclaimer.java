@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.SegmentTable.Segment;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ final class SpaceReclaimer {
     private final Compactor compactor;
     private final BooleanSupplier isDefragmenting;
     private final DedicatedFiles dedicatedFiles;
+    private EventLoop.@Nullable Timer timer;
     private boolean isRunning;
     private boolean isCompacting;
     private boolean hasMissedStep;
@@ -83,18 +86,30 @@ final class SpaceReclaimer {
         }
     }
 
+    /** A pause between two rounds would lower the rate at which a nearly full disk regains space. */
+    private void startStepNow() {
+        if (timer != null) {
+            timer.cancel();
+        } else if (isRunning) {
+            hasNewRequest = true;
+            return;
+        }
+        isRunning = true;
+        scheduleStep(Duration.ZERO);
+    }
+
     private void scheduleStep(Duration delay) {
-        log.loop()
-                .schedule(
-                        delay.toNanos(),
-                        () -> DiskTasks.handleResult(
-                                log.loop(),
-                                DiskSpace.fetchSpace(log).thenCompose(this::runStep),
-                                this::finishStep,
-                                error -> {
-                                    LOG.warn("Cannot reclaim space on disk {}: {}", disk.getName(), error.toString());
-                                    scheduleStep(RETRY_DELAY);
-                                }));
+        timer = log.loop().schedule(delay.toNanos(), () -> {
+            timer = null;
+            DiskTasks.handleResult(log.loop(), fetchSpaceAndRunStep(), this::finishStep, error -> {
+                LOG.warn("Cannot reclaim space on disk {}: {}", disk.getName(), error.toString());
+                scheduleStep(RETRY_DELAY);
+            });
+        });
+    }
+
+    private CompletableFuture<Boolean> fetchSpaceAndRunStep() {
+        return DiskSpace.fetchSpace(log).thenCompose(this::runStep);
     }
 
     private void finishStep(boolean hasWorked) {
@@ -106,8 +121,6 @@ final class SpaceReclaimer {
 
     /** Returns whether there was anything to do. */
     private CompletableFuture<Boolean> runStep(DiskSpace space) {
-        boolean isDeleting = hasNewDeletion;
-        hasNewDeletion = false;
         hasNewRequest = false;
         int activeSegment = Addresses.getSegment(log.writer().getNextAddress());
         // An active segment without payload bytes may be the spare one, which a full disk cannot replace.
@@ -119,8 +132,10 @@ final class SpaceReclaimer {
                 .filter(segment -> !checkpointer.isReplayed(segment.number))
                 .toList();
         if (!deletableSegments.isEmpty()) {
-            return deleteSegments(new ArrayDeque<>(deletableSegments));
+            return deleteSegments(new ArrayDeque<>(deletableSegments)).thenCompose(_ -> fetchSpaceAndRunStep());
         }
+        boolean isDeleting = hasNewDeletion;
+        hasNewDeletion = false;
         if (deadSegments.stream().anyMatch(segment -> segment.number != activeSegment)) {
             checkpointer.requestCheckpoint();
         } else if (!deadSegments.isEmpty()) {
@@ -138,9 +153,9 @@ final class SpaceReclaimer {
     }
 
     /** One disk task per segment, so that a flush does not wait for many. */
-    private CompletableFuture<Boolean> deleteSegments(ArrayDeque<Segment> segments) {
+    private CompletableFuture<Void> deleteSegments(ArrayDeque<Segment> segments) {
         if (segments.isEmpty()) {
-            return completedFuture(true);
+            return completedFuture(null);
         }
         int number = segments.remove().number;
         return log.runActionInBackground(() -> disk.deleteFile(Addresses.getSegmentPath(number)))
@@ -186,9 +201,11 @@ final class SpaceReclaimer {
     /** A round that empties no segment is not repeated before the next deletion or checkpoint. */
     private void finishRound(boolean hasMadeProgress) {
         isCompacting = false;
-        if (hasMadeProgress || hasMissedStep) {
-            hasMissedStep = false;
+        if (hasMadeProgress) {
+            startStepNow();
+        } else if (hasMissedStep) {
             requestStep();
         }
+        hasMissedStep = false;
     }
 }

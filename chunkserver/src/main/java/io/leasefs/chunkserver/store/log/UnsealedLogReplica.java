@@ -47,6 +47,17 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         return new UnsealedLogReplica(store, entry.serialNumber(), header, false);
     }
 
+    /** Takes the index from the checkpoint, if there is one, and returns the extents that the load must verify. */
+    ExtentMap restoreCheckpointedIndex() {
+        PacketIndex index = log.catalog().findIndex(serialNumber);
+        log.catalog().setIndexSource(serialNumber, this::findIntactIndex);
+        if (index == null || index.packetBytes() > getExtents().getSizeBytes()) {
+            return getExtents();
+        }
+        restoreIndex(index);
+        return getExtents().skipBytes(index.packetBytes());
+    }
+
     @Override
     public ReplicaStore getStore() {
         return store;
@@ -67,6 +78,9 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
             return CompletableFuture.supplyAsync(() -> 0L, log.loop())
                     .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
                             "replica of chunk %s has reached %d extents".formatted(getChunkId(), MAX_EXTENT_COUNT))));
+        }
+        if (position == 0) {
+            log.catalog().setIndexSource(serialNumber, this::findIntactIndex);
         }
         store.getDefragmenter().recordAppend((Unsealed) getEntry());
         return log.writer().writePackets(serialNumber, position, packets, isCopy || !isUrgent);

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.packet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
@@ -60,6 +61,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     /** Whether an earlier process wrote the packets, so that the end of the synced bytes is unknown. */
     private boolean isLoaded;
+
+    private volatile boolean hasRestoredIndex;
 
     private final AppendQueue queue = new AppendQueue();
     private @Nullable AppendListener appendListener;
@@ -128,6 +131,23 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     @Override
     public final @Nullable ReplicaDamage getDamage() {
         return damage;
+    }
+
+    @Override
+    public final boolean hasRestoredIndex() {
+        return hasRestoredIndex;
+    }
+
+    /** Returns the index of the synced packets, or null if the replica is damaged or has failed. */
+    protected final @Nullable PacketIndex findIntactIndex() {
+        return damage == null && !isFailed ? index : null;
+    }
+
+    /** Takes an earlier result of {@link #findIntactIndex} before the load, which then does not read those packets. */
+    protected final void restoreIndex(PacketIndex restoredIndex) {
+        indexBuilder.restoreIndex(restoredIndex);
+        index = restoredIndex;
+        hasRestoredIndex = true;
     }
 
     @Override
@@ -256,6 +276,12 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         }
         durable = scan.prefix();
         damage = scan.damage();
+        if (scan.index().packetBytes() < index.packetBytes()) {
+            // Those packets were synced, so whatever has replaced them is no torn write.
+            damage = requireNonNullElse(scan.damage(), ReplicaDamage.getDefaultInstance()).toBuilder()
+                    .setTail(ReplicaDamage.Tail.DAMAGED)
+                    .build();
+        }
     }
 
     private void loadPackets() throws IOException {

@@ -28,6 +28,14 @@ final class PacketIndexBuilder {
         return true;
     }
 
+    /** Adds the gapless packets of {@code index} to an empty builder. */
+    void restoreIndex(PacketIndex index) {
+        offsets.addElements(0, index.offsets(), 0, index.entryCount());
+        positions.addElements(0, index.positions(), 0, index.entryCount());
+        sequence = PacketSequence.fromProgress(index.extent());
+        packetBytes = index.packetBytes();
+    }
+
     /** Skips damaged bytes. The next packet starts a new gapless extent, and must be added before the next index is built. */
     void skipBytes(long byteCount) {
         packetBytes += byteCount;

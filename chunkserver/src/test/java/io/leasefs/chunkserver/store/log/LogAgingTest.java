@@ -9,11 +9,16 @@ import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -166,6 +171,48 @@ final class LogAgingTest {
                 .containsEntry("log/checkpoint.0", sizeBytes + Disk.BLOCK_BYTES);
         assertThat(operations).noneMatch(operation -> operation.type() == Operation.Type.RENAME);
         assertThat(fixture.restartStore()).hasSize(5001);
+    }
+
+    @Test
+    void loadsOpenReplicaFromCheckpointedIndexAndLaterBatches() throws IOException {
+        UnsealedReplica replica = createReplica(0);
+        fixture.appendRange(replica, 500, 2_000_000);
+        fixture.scheduler.runFor(Duration.ofSeconds(2));
+        fixture.appendRange(replica, 2_000_000, 2_100_000);
+        Progress expectedProgress = replica.getDurable();
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            replica = fixture.restartWithOneReplica(UnsealedReplica.class);
+            fixture.scheduler.runFor(Duration.ofSeconds(2));
+
+            assertThat(replica.hasRestoredIndex()).isTrue();
+            assertThat(replica.getDurable()).isEqualTo(expectedProgress);
+            assertThat(verifyRange(replica, 500, 2_100_000)).isEqualTo(2_100_000);
+        }
+        fixture.waitFor(replica.verifyPackets());
+        assertThat(replica.getDamage()).isNull();
+        assertThat(verifyRange(fixture.waitFor(replica.sealReplica(500, 2_100_000)), 500, 2_100_000))
+                .isEqualTo(2_100_000);
+    }
+
+    @Test
+    void neverTakesZerosInCheckpointedPacketsForTornWrite() throws IOException {
+        UnsealedReplica replica = createReplica(0);
+        for (int offset = 0; offset < 900_000; offset += 60_000) {
+            fixture.appendPacket(replica, offset, 60_000, true);
+        }
+        fixture.scheduler.runFor(Duration.ofSeconds(2));
+        fixture.host.cutPower();
+        Map.Entry<String, Integer> segment = fixture.listSegments().getLast();
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(segment.getKey())) {
+            file.writeBytes(segment.getValue() - 8192, ByteBuffer.allocate(8192));
+        }
+
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+        fixture.waitFor(loaded.verifyPackets());
+
+        assertThat(loaded.getDurable().getEndOffset()).isEqualTo(840_000);
+        assertThat(loaded.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
     }
 
     /** The catalog has two frames of sealed replicas, and changes between the writes of a checkpoint. */
