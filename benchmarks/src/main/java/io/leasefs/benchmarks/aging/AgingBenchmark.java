@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
 import io.leasefs.chunkserver.store.CompactionMode;
-import io.leasefs.chunkserver.store.ReplicaStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,8 +41,6 @@ public record AgingBenchmark(
         ModelledServer server = ModelledServer.formatServer(capacityBytes, compactionMode, seed);
         var retention = new ModelledRetention(server.loop(), pattern, (long) (liveFraction * capacityBytes));
         var feeds = new ModelledFeeds(server, chunkBytes, retention::addReplica);
-        ReplicaStore longLivedStore = server.addLog();
-        feeds.setStoreSelector(() -> retention.selectStore(server.store(), longLivedStore));
         feeds.startFeeds();
         scheduleRead(server);
         var scrubber = new ModelledScrubber(server, retention);

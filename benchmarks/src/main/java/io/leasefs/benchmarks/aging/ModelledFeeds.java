@@ -5,7 +5,6 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.DiskReserve;
 import io.leasefs.chunkserver.store.ReplicaHeader;
-import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.ChunkId;
@@ -17,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +50,6 @@ final class ModelledFeeds {
     private final long chunkBytes;
     private final ObjLongConsumer<SealedReplica> sealListener;
     private final Histogram waitsMicros = new Histogram(3);
-    private Supplier<ReplicaStore> storeSelector;
     private boolean computesChecksums;
     private long lastFileId;
     private long acceptedBytes;
@@ -64,12 +61,7 @@ final class ModelledFeeds {
         this.loop = server.loop();
         this.chunkBytes = chunkBytes;
         this.sealListener = sealListener;
-        this.storeSelector = server::store;
         this.lastFileId = loop.getRandom().nextLong(1L << 30);
-    }
-
-    void setStoreSelector(Supplier<ReplicaStore> selector) {
-        storeSelector = selector;
     }
 
     void startFeeds() {
@@ -135,7 +127,7 @@ final class ModelledFeeds {
             long delayNanos = loop.getRandom().nextLong(FLUSH_INTERVAL_NANOS / 2, FLUSH_INTERVAL_NANOS * 3 / 2);
             loop.schedule(delayNanos, this::sendFlush);
             DiskTasks.handleResult(
-                    loop, storeSelector.get().createReplica(createHeader()), created -> replica = created, _ -> {});
+                    loop, server.store().createReplica(createHeader()), created -> replica = created, _ -> {});
         }
 
         private void sendFlush() {

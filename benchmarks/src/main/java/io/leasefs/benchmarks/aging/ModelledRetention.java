@@ -2,7 +2,6 @@ package io.leasefs.benchmarks.aging;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +31,6 @@ final class ModelledRetention {
     private final long targetBytes;
     private final List<LiveReplica> randomCandidates = new ArrayList<>();
     private final Set<LiveReplica> liveReplicas = new LinkedHashSet<>();
-    private @Nullable ReplicaStore longLivedStore;
     private double dueBytes;
     private long liveBytes;
     private long replicaCount;
@@ -42,12 +40,6 @@ final class ModelledRetention {
         this.loop = loop;
         this.pattern = pattern;
         this.targetBytes = targetBytes;
-    }
-
-    /** Draws the lifetime of a new replica, as the leader would know it, and returns the log for that lifetime. */
-    ReplicaStore selectStore(ReplicaStore shortLivedStore, ReplicaStore otherStore) {
-        longLivedStore = otherStore;
-        return pattern == DeletionPattern.MIXED && drawUnitCount() == LONG_UNIT_COUNT ? otherStore : shortLivedStore;
     }
 
     long getLiveBytes() {
@@ -72,11 +64,7 @@ final class ModelledRetention {
         liveReplicas.add(live);
         switch (pattern) {
             case UNIFORM -> scheduleDeletion(live, 1);
-            case MIXED ->
-                scheduleDeletion(
-                        live,
-                        (replica.getStore().equals(longLivedStore) ? LONG_UNIT_COUNT : SHORT_UNIT_COUNT)
-                                / MEAN_UNIT_COUNT);
+            case MIXED -> scheduleDeletion(live, drawUnitCount() / MEAN_UNIT_COUNT);
             case RANDOM -> deleteRandomReplicas(live, lengthBytes * RANDOM_RATE_FACTOR * liveBytes / targetBytes);
             case SUDDEN -> deleteRandomReplicas(live, 0);
         }

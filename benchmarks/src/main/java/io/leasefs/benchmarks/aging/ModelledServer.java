@@ -5,7 +5,6 @@ import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.log.LogReplicaStore;
 import io.leasefs.protocol.disk.AttachedDisk;
-import io.leasefs.protocol.disk.Disk;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 
@@ -29,24 +28,6 @@ record ModelledServer(
         ModelledServer server = attachDisk(disk, compactionMode, seed);
         server.loop().waitFor(server.store().loadReplicas());
         return server;
-    }
-
-    /** Adds a second log to the disk, for the replicas of another expected lifetime. */
-    ReplicaStore addLog() throws IOException {
-        Disk view = disk.createView("long-lived");
-        LogReplicaStore.formatStore(view, loop.getRandom());
-        var otherStore = new LogReplicaStore(
-                loop,
-                ALLOCATOR,
-                new AttachedDisk(
-                        view,
-                        attachedDisk.writeExecutor(),
-                        attachedDisk.readExecutor(),
-                        attachedDisk.backgroundExecutor()),
-                ChunkServerSettings.DEFAULT.maxSegmentBytes(),
-                CompactionMode.LAZY);
-        loop.waitFor(otherStore.loadReplicas());
-        return otherStore;
     }
 
     /** Returns a new process at time 0, whose store is not loaded. An earlier process must not run again. */

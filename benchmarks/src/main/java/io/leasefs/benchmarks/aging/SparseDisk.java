@@ -1,18 +1,13 @@
 package io.leasefs.benchmarks.aging;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.reflect.Reflection;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,27 +96,6 @@ final class SparseDisk implements Disk {
             throw new NoSuchFileException(path);
         }
         return new Handle(path, file, false);
-    }
-
-    @Override
-    public DiskFile openUncachedFile(String path) throws IOException {
-        return new Handle(path, ((Handle) openFile(path)).file, true);
-    }
-
-    /** Returns a view of a new top-level directory, for a second log. */
-    Disk createView(String name) throws IOException {
-        createDirectory(name);
-        return Reflection.newProxy(Disk.class, (_, method, arguments) -> {
-            Object[] viewArguments = Arrays.stream(arguments == null ? new Object[0] : arguments)
-                    .map(argument ->
-                            argument instanceof String path ? name + (path.isEmpty() ? "" : "/" + path) : argument)
-                    .toArray();
-            try {
-                return method.invoke(this, viewArguments);
-            } catch (InvocationTargetException error) {
-                throw requireNonNull(error.getCause());
-            }
-        });
     }
 
     @Override

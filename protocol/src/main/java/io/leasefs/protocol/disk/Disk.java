@@ -33,11 +33,6 @@ public interface Disk {
         return createFile(path);
     }
 
-    /** Opens an existing file for writes like those of {@link #createUncachedFile}. */
-    default DiskFile openUncachedFile(String path) throws IOException {
-        return openFile(path);
-    }
-
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
 

@@ -83,7 +83,7 @@ final class Checkpointer {
 
     /** Returns whether a restart may still read the records of {@code segment}. */
     boolean isReplayed(int segment) {
-        return segment >= Addresses.getSegment(replayAddress) && segment < MovedSegments.FIRST_NUMBER;
+        return segment >= Addresses.getSegment(replayAddress);
     }
 
     /** Has no effect while a checkpoint is scheduled or running. */

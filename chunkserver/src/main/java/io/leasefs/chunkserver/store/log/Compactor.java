@@ -55,7 +55,6 @@ final class Compactor {
     private final OpenLog log;
     private final DedicatedFiles dedicatedFiles;
     private final long segmentBytes;
-    private final MovedSegments movedSegments;
 
     /** The replicas that move although their segments are not sparse. */
     private final LongLinkedOpenHashSet eagerSerialNumbers = new LongLinkedOpenHashSet();
@@ -64,7 +63,6 @@ final class Compactor {
         this.log = log;
         this.dedicatedFiles = dedicatedFiles;
         this.segmentBytes = segmentBytes;
-        this.movedSegments = new MovedSegments(log.catalog().getSegments(), segmentBytes);
     }
 
     /** Queues a replica for {@link #extractEagerReplicas}, and returns false if it cannot have a dedicated file now. */
@@ -101,9 +99,7 @@ final class Compactor {
         boolean isUrgent = sumDeadBytes(segments) > MAX_DEAD_BYTES_PER_FREE_BYTE * space.getUnreservedBytes();
         double maxLiveFraction = isUrgent ? MAX_LIVE_FRACTION_WHEN_URGENT : MAX_LIVE_FRACTION;
         List<Segment> candidates = new ArrayList<>(segments);
-        candidates.removeIf(segment -> segment.liveBytes == 0
-                || movedSegments.isCurrent(segment)
-                || segment.getLiveFraction() > maxLiveFraction);
+        candidates.removeIf(segment -> segment.liveBytes == 0 || segment.getLiveFraction() > maxLiveFraction);
         long storedBytes = table.getDedicatedBytes()
                 + segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
         var selected = new IntOpenHashSet();
@@ -178,7 +174,7 @@ final class Compactor {
         if (entries.isEmpty()) {
             return completedFuture(null);
         }
-        return new ReplicaExtractor(log, movedSegments, entries.remove(), buffer)
+        return new ReplicaExtractor(log, dedicatedFiles, entries.remove(), buffer)
                 .extractReplica()
                 .exceptionally(error -> {
                     LOG.warn(

@@ -47,9 +47,6 @@ final class LogLoader {
             loadCheckpoint(disk, copy, catalog);
             var replay = new LogReplay(disk, format, catalog, copy.replayAddress());
             for (SegmentTable.Segment segment : catalog.getSegments().listSegments(replaySegment)) {
-                if (segment.number >= MovedSegments.FIRST_NUMBER) {
-                    break;
-                }
                 lastSegment = segment.number;
                 replay.replaySegment(Math.max(copy.replayAddress(), Addresses.createAddress(segment.number, 0)));
             }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one sealed replica from the log to the end of a {@linkplain MovedSegments moved segment}: the packets, then the index.
+ * Moves one sealed replica from the log to its {@linkplain DedicatedFiles dedicated file}: the packets, then the index.
  * Each disk task is one read, one write or one sync. Bytes are copied unverified, as in a {@link ReplicaMover}. The seal
  * record follows once the file and its name are durable, so a crash leaves the replica in one place or the other. Used
  * once.
@@ -28,11 +28,9 @@ final class ReplicaExtractor {
 
     private final OpenLog log;
     private final Disk disk;
-    private final MovedSegments files;
+    private final DedicatedFiles files;
     private final Sealed entry;
     private final long serialNumber;
-    private final SegmentTable.Segment segment;
-    private final long startPosition;
 
     /** Holds what was read and is not written yet. */
     private final ByteBuffer buffer;
@@ -42,15 +40,12 @@ final class ReplicaExtractor {
     private long writtenBytes;
 
     /** {@code buffer} is a result of {@link #allocateBuffer} that nothing else uses. */
-    ReplicaExtractor(OpenLog log, MovedSegments files, Sealed entry, ByteBuffer buffer) {
+    ReplicaExtractor(OpenLog log, DedicatedFiles files, Sealed entry, ByteBuffer buffer) {
         this.log = log;
         this.disk = log.attachedDisk().disk();
         this.files = files;
         this.entry = entry;
         this.serialNumber = entry.serialNumber();
-        this.segment = files.getCurrentSegment();
-        this.startPosition = segment.sizeBytes;
-        this.writtenBytes = startPosition;
         this.buffer = buffer.clear();
     }
 
@@ -60,7 +55,8 @@ final class ReplicaExtractor {
 
     /** Completes normally, without an effect, if the replica is deleted meanwhile. */
     CompletableFuture<Void> extractReplica() {
-        return log.runInBackground(() -> log.reader().readIndex(entry))
+        return files.createSubdirectory(serialNumber)
+                .thenCompose(_ -> log.runInBackground(() -> log.reader().readIndex(entry)))
                 .thenCompose(index -> copyPackets(index.extents()).thenCompose(_ -> finishFile(index)))
                 .handle((seal, error) -> closeFile().thenCompose(_ -> commitFile(seal, error)))
                 .thenCompose(result -> result);
@@ -108,7 +104,7 @@ final class ReplicaExtractor {
     }
 
     private CompletableFuture<SealRecord> finishFile(LoadedIndex oldIndex) {
-        long startAddress = Addresses.createAddress(segment.number, startPosition);
+        long startAddress = Addresses.createAddress(Addresses.DEDICATED_SEGMENT, 0);
         EncodedIndex index = EncodedIndex.encodeIndex(
                 new ChunkId(entry.seal().getFileId(), entry.seal().getChunkIndex()),
                 entry.seal().getVersion(),
@@ -120,28 +116,26 @@ final class ReplicaExtractor {
                         .writeBytes(writtenBytes, buffer.flip(), index.bytes().duplicate(), padding))
                 .thenCompose(_ ->
                         log.runActionInBackground(() -> requireNonNull(file).sync()))
-                .thenCompose(_ -> log.runActionInBackground(() -> {
-                    if (startPosition == 0) {
-                        disk.syncDirectory(Addresses.DIRECTORY);
-                    }
-                }))
-                .thenRun(() -> {
-                    segment.sizeBytes += Addresses.alignToBlock(endPosition);
-                    segment.payloadBytes += endPosition;
-                })
+                .thenCompose(_ -> log.runActionInBackground(
+                        () -> disk.syncDirectory(DedicatedFiles.getSubdirectory(serialNumber))))
                 .thenApply(_ -> index.createSeal(startAddress + readBytes));
     }
 
     private CompletableFuture<Void> commitFile(@Nullable SealRecord seal, @Nullable Throwable copyError) {
-        if (seal == null) {
-            segment.sizeBytes = Math.max(writtenBytes, Disk.BLOCK_BYTES);
-            segment.payloadBytes += writtenBytes - startPosition;
-            files.endSegment();
+        if (seal == null || isObsolete()) {
+            files.deleteFile(serialNumber);
             return isObsolete() ? completedFuture(null) : CompletableFuture.failedFuture(requireNonNull(copyError));
         }
-        return isObsolete()
-                ? completedFuture(null)
-                : log.indexCommitter().commitSeal(serialNumber, seal).thenAccept(_ -> {});
+        return log.indexCommitter()
+                .commitSeal(serialNumber, seal)
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        files.excludeFile(serialNumber);
+                    } else if (log.catalog().findEntry(serialNumber) == null) {
+                        files.deleteFile(serialNumber);
+                    }
+                })
+                .thenAccept(_ -> {});
     }
 
     private boolean isObsolete() {
@@ -151,8 +145,7 @@ final class ReplicaExtractor {
 
     private DiskFile openFile() throws IOException {
         if (file == null) {
-            String path = Addresses.getSegmentPath(segment.number);
-            file = startPosition == 0 ? disk.createUncachedFile(path) : disk.openUncachedFile(path);
+            file = disk.createUncachedFile(DedicatedFiles.getPath(serialNumber));
         }
         return file;
     }
