@@ -194,7 +194,17 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<AsyncReader> openFile(String path) {
-        return callWithPath(path, pickReaderGroup()::openReader);
+        return callWithPath(path, validPath -> pickReaderGroup().openReader(validPath, false));
+    }
+
+    /** Like {@link #openFile}, but does not wait for an unknown end. See {@link AsyncReader#isLengthLowerBound}. */
+    public CompletableFuture<AsyncReader> openPrefix(String path) {
+        return callWithPath(path, validPath -> pickReaderGroup().openReader(validPath, true));
+    }
+
+    /** Like {@link #getStatus}, but does not wait long for an unknown end. See {@link FileStatus#isLengthLowerBound}. */
+    public CompletableFuture<FileStatus> getPrefixStatus(String path) {
+        return callWithPath(path, statusReader::getPrefixStatus);
     }
 
     public CompletableFuture<FileStatus> getStatus(String path) {
@@ -384,7 +394,10 @@ public final class AsyncClient {
 
     public CompletableFuture<List<ChunkLocation>> getChunkLocations(String path, long offset, long length) {
         checkArgument(offset >= 0 && length >= 0, "offset %s or length %s is negative", offset, length);
-        return openFile(path).thenCompose(reader -> {
+        CompletableFuture<AsyncReader> opened = openPrefix(path).thenCompose(reader -> reader.isLengthLowerBound() && length > reader.getLength() - offset
+                ? reader.refreshLength().thenApply(ignored -> reader)
+                : CompletableFuture.completedFuture(reader));
+        return opened.thenCompose(reader -> {
             var result = new CompletableFuture<List<ChunkLocation>>();
             long endOffset = Math.min(reader.getLength(), LongMath.saturatedAdd(offset, length));
             collectLocations(reader, offset, endOffset, new ArrayList<>(), result);

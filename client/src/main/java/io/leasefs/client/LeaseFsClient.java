@@ -97,7 +97,20 @@ public final class LeaseFsClient implements Closeable {
 
     /** Opens a file for reading. The stream covers every flush that completed before this call. */
     public LeaseFsInputStream openFile(String path) throws IOException {
-        return new LeaseFsInputStream(waitForResult(client.openFile(path)));
+        return new LeaseFsInputStream(waitForResult(client.openPrefix(path)), false);
+    }
+
+    /**
+     * Opens the part of a file that is proven to be visible, without waiting for a lease recovery or a silent server. If
+     * flushed bytes may follow it, {@link LeaseFsInputStream#isLengthLowerBound} is true.
+     */
+    public LeaseFsInputStream openPrefix(String path) throws IOException {
+        return new LeaseFsInputStream(waitForResult(client.openPrefix(path)), true);
+    }
+
+    /** Like {@link #getStatus}, but returns a length that is marked as a lower bound instead of waiting long for it. */
+    public FileStatus getPrefixStatus(String path) throws IOException {
+        return waitForResult(client.getPrefixStatus(path));
     }
 
     /** Returns the status of a path. The length of an open file is its visible length. */

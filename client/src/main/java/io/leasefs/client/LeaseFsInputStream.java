@@ -1,5 +1,6 @@
 package io.leasefs.client;
 
+import java.io.UncheckedIOException;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReadCursor;
 import java.io.EOFException;
@@ -14,16 +15,21 @@ import org.jspecify.annotations.Nullable;
  * Reads one file. Reads end at the length that was visible at open or at the last {@link #refreshLength}, unless the
  * stream follows the file. Thread-safe, and positional reads run in parallel. An interrupt ends a blocked read with
  * an {@link InterruptedIOException}, and so does not move the position.
+ *
+ * <p>The end of a file in lease recovery may be unknown for long. Bytes below the proven length are then read at once, and
+ * only a call that depends on the end waits for it. A stream from {@link LeaseFsClient#openPrefix} ends at the proven length.
  */
 public final class LeaseFsInputStream extends InputStream {
     private final AsyncReader reader;
     private final ReentrantLock cursorLock = new ReentrantLock();
     private final ReadCursor cursor;
+ private final boolean isPrefix;
     private volatile long position;
     private volatile boolean isFollowing;
     private volatile @Nullable CompletableFuture<?> pendingBlock;
 
-    LeaseFsInputStream(AsyncReader reader) {
+LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
+ this.isPrefix = isPrefix;
         this.reader = reader;
         this.cursor = reader.createCursor(0, true);
     }
@@ -46,8 +52,8 @@ public final class LeaseFsInputStream extends InputStream {
             if (!target.hasRemaining()) {
                 return 0;
             }
-            if (position >= getLength()
-                    && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
+            if (position >= (isFollowing ? getKnownLength() : resolveLength(position, 1))
+ && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
                 return -1;
             }
             int byteCount = 0;
@@ -78,11 +84,12 @@ public final class LeaseFsInputStream extends InputStream {
     public int read(long fileOffset, ByteBuffer target) throws IOException {
         checkOpen();
         checkOffset(fileOffset);
-        if (target.hasRemaining() && fileOffset >= getLength()) {
+        long length = resolveLength(fileOffset, target.remaining());
+ if (target.hasRemaining() && fileOffset >= length) {
             return -1;
         }
         try (ReadCursor rangeCursor = reader.createCursor(fileOffset, false)) {
-            while (target.hasRemaining() && rangeCursor.getPosition() < getLength()) {
+            while (target.hasRemaining() && rangeCursor.getPosition() < getKnownLength()) {
                 BlockingCalls.waitForResult(rangeCursor.requestBytes(target.remaining()));
                 rangeCursor.copyBytes(target);
             }
@@ -103,7 +110,7 @@ public final class LeaseFsInputStream extends InputStream {
         lockCursor();
         try {
             checkOffset(fileOffset);
-            if (fileOffset > getLength()) {
+            if (fileOffset > resolveLength(fileOffset, 0)) {
                 throw new EOFException("offset %d is above the visible length %d".formatted(fileOffset, getLength()));
             }
             cursor.seek(fileOffset);
@@ -130,7 +137,7 @@ public final class LeaseFsInputStream extends InputStream {
     public long skip(long byteCount) throws IOException {
         lockCursor();
         try {
-            long skippedBytes = Math.max(0, Math.min(byteCount, getLength() - position));
+            long skippedBytes = Math.max(0, Math.min(byteCount, resolveLength(position, byteCount) - position));
             seek(position + skippedBytes);
             return skippedBytes;
         } finally {
@@ -141,7 +148,7 @@ public final class LeaseFsInputStream extends InputStream {
     @Override
     public int available() throws IOException {
         checkOpen();
-        return (int) Math.min(Integer.MAX_VALUE, getLength() - position);
+        return (int) Math.min(Integer.MAX_VALUE, getKnownLength() - position);
     }
 
     public long getPosition() {
@@ -152,9 +159,32 @@ public final class LeaseFsInputStream extends InputStream {
         return reader.getFileId();
     }
 
-    /** Returns the greatest length that this stream knows to be visible. */
+    /**
+     * Returns the length at which reads end. It blocks only while {@link #isLengthLowerBound}, and never for a prefix.
+     *
+     * @throws UncheckedIOException if the end of the file is still unknown after the operation timeout
+     */
     public long getLength() {
+        try {
+            return resolveLength();
+ } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    /** Like {@link #getLength}, with a checked exception. */
+    public long resolveLength() throws IOException {
+        return resolveLength(0, Long.MAX_VALUE);
+    }
+
+    /** Returns the greatest length that this stream knows to be visible. Never blocks. */
+    public long getKnownLength() {
         return reader.getLength();
+    }
+
+    /** Returns whether flushed bytes may follow {@link #getKnownLength}, because the end was unknown at open. */
+    public boolean isLengthLowerBound() {
+        return reader.isLengthLowerBound();
     }
 
     /** Returns the visible length, which includes every flush that completed before this call. */
@@ -201,6 +231,12 @@ public final class LeaseFsInputStream extends InputStream {
         } finally {
             cursorLock.unlock();
         }
+    }
+
+    /** Returns the known length, after a wait for the exact one if the range ends beyond a lower bound. */
+    private long resolveLength(long offset, long byteCount) throws IOException {
+        boolean needsExactLength = !isPrefix && isLengthLowerBound() && byteCount > getKnownLength() - offset;
+        return needsExactLength ? refreshLength() : getKnownLength();
     }
 
     private void waitForBlock(CompletableFuture<?> block) throws IOException {

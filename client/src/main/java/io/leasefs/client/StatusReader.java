@@ -35,6 +35,11 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                         : CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false)));
     }
 
+    CompletableFuture<FileStatus> getPrefixStatus(String path) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
+                .thenCompose(response -> resolveEntry(path, response.getStatus()));
+    }
+
     CompletableFuture<ListingPage> listDirectoryPage(
             String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
         return metadata.callLeader(MetadataRequest.newBuilder()

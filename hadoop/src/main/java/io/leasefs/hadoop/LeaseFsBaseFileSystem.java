@@ -70,6 +70,9 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     public static final String SCHEME = "leasefs";
     public static final String CONFIG_KEY = "fs.leasefs.config";
 
+    /** If true, a file whose end is unknown appears with its proven length, in streams, statuses and listings. */
+    public static final String READ_PREFIX_KEY = "fs.leasefs.read-prefix";
+
     private static final long DEFAULT_BLOCK_BYTES = 64L << 20;
 
     private static final int CHECKSUM_BUFFER_BYTES = 1 << 20;
@@ -142,7 +145,7 @@ public class LeaseFsBaseFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
-        return new FSDataInputStream(new HadoopInputStream(callRead(path, client::openFile), statistics));
+        return new FSDataInputStream(new HadoopInputStream(callRead(path, readsPrefix() ? client::openPrefix : client::openFile), statistics));
     }
 
     @Override
@@ -280,7 +283,11 @@ public class LeaseFsBaseFileSystem extends FileSystem {
 
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
-        return converter.convertFileStatus(callRead(path, client::getStatus));
+        return converter.convertFileStatus(callRead(path, readsPrefix() ? client::getPrefixStatus : client::getStatus));
+ }
+
+ private boolean readsPrefix() {
+ return getConf().getBoolean(READ_PREFIX_KEY, false);
     }
 
     @Override
@@ -303,7 +310,7 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     private Optional<FileStatus> resolveLength(io.leasefs.client.FileStatus entry) throws IOException {
         FileStatus status = converter.convertFileStatus(entry);
         try {
-            return Optional.of(entry.isLengthLowerBound() ? getFileStatus(status.getPath()) : status);
+            return Optional.of(entry.isLengthLowerBound() && !readsPrefix() ? getFileStatus(status.getPath()) : status);
         } catch (FileNotFoundException error) {
             return Optional.empty();
         }

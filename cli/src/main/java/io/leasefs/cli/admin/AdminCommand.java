@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
             AdminCommand.RecommissionCommand.class,
             AdminCommand.RemoveServerCommand.class,
             AdminCommand.DeclareDeadCommand.class,
-            AdminCommand.AcceptDataLossCommand.class,
+            AcceptDataLossCommand.class,
             AdminCommand.AcceptMetadataLossCommand.class,
             AdminCommand.DeleteUnknownReplicasCommand.class,
             AdminCommand.OverrideVoteGateCommand.class
@@ -98,19 +98,7 @@ public final class AdminCommand {
         }
     }
 
-    @Command(
-            name = "accept-data-loss",
-            description = "Close a file that is stuck in recovery with the bytes that are available. Acknowledged"
-                    + " bytes may be lost.")
-    static final class AcceptDataLossCommand extends DecisionCommand {
-        @Parameters(paramLabel = "PATH", description = "The file in recovery.")
-        FilePath path;
-
-        @Override
-        AdminRequest.Builder createRequest() {
-            return AdminRequest.newBuilder().setAcceptDataLossPath(path.toString());
-        }
-    }
+    
 
     @Command(
             name = "accept-metadata-loss",

@@ -1,5 +1,6 @@
 package io.leasefs.cli.file;
 
+import picocli.CommandLine.Mixin;
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
@@ -14,10 +15,13 @@ public final class CatCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files.")
     List<FilePath> paths;
 
+@Mixin
+PrefixOption prefixOption;
+
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         runOnEachPath(paths, path -> {
-            try (LeaseFsInputStream input = client.openFile(path)) {
+            try (LeaseFsInputStream input = prefixOption.openFile(client, path)) {
                 StreamCopier.copyStream(input, stdout);
             }
         });

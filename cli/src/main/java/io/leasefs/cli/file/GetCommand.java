@@ -38,6 +38,9 @@ public final class GetCommand extends ClientCommand {
     @Mixin
     StreamCopier copier;
 
+@Mixin
+PrefixOption prefixOption;
+
     @Override
     protected void validateOptions() {
         if (isRecursive && localPath.toString().equals("-")) {
@@ -52,11 +55,11 @@ public final class GetCommand extends ClientCommand {
             copyTree(client, localFile);
             return;
         }
-        try (LeaseFsInputStream input = client.openFile(path.toString())) {
+        try (LeaseFsInputStream input = prefixOption.openFile(client, path.toString())) {
             if (localPath.toString().equals("-")) {
-                copier.copyWithProgress(input, stdout, input.getLength());
+                copier.copyWithProgress(input, stdout, input.getKnownLength());
             } else {
-                copier.runWithProgress(input.getLength(), () -> writeFile(input, localFile));
+                copier.runWithProgress(input.getKnownLength(), () -> writeFile(input, localFile));
             }
         }
     }
@@ -77,7 +80,7 @@ public final class GetCommand extends ClientCommand {
                         Files.createDirectories(localFile);
                     } else {
                         copies.startCopy(entry.path(), () -> {
-                            try (LeaseFsInputStream input = client.openFile(entry.path())) {
+                            try (LeaseFsInputStream input = prefixOption.openFile(client, entry.path())) {
                                 writeFile(input, localFile);
                             }
                         });

@@ -32,7 +32,9 @@ public final class TailCommand extends ClientCommand {
     protected void runWithClient(LeaseFsClient client) throws IOException {
         try (LeaseFsInputStream input = client.openFile(path.toString())) {
             long byteCount = tailBytes.orElse(shouldFollow ? Long.MAX_VALUE : DEFAULT_TAIL_BYTES);
-            input.seek(Math.max(0, input.getLength() - byteCount));
+            if (byteCount < Long.MAX_VALUE) {
+                input.seek(Math.max(0, input.resolveLength() - byteCount));
+            }
             input.setFollowing(shouldFollow);
             StreamCopier.copyStream(input, stdout);
         }

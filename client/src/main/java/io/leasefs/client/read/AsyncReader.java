@@ -29,9 +29,11 @@ public final class AsyncReader {
     private final LayoutRenewer renewer;
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
-    private volatile boolean isClosed;
+    private volatile boolean isLengthLowerBound;
+ private volatile boolean isClosed;
 
-    AsyncReader(ReaderGroup group, long fileId, FileLayout layout) {
+    AsyncReader(ReaderGroup group, long fileId, FileLayout layout, boolean isLengthLowerBound) {
+ this.isLengthLowerBound = isLengthLowerBound;
         this.group = group;
         this.loop = group.getLoop();
         this.fileId = fileId;
@@ -51,6 +53,11 @@ public final class AsyncReader {
         return layout.getLength();
     }
 
+    /** Returns whether more than {@link #getLength} may have been visible at open. Only a prefix reader starts that way. */
+    public boolean isLengthLowerBound() {
+        return isLengthLowerBound;
+    }
+
     /** Returns whether the file was open for writing, or in recovery, when this reader last listed its chunks. */
     public boolean isFileOpen() {
         return layout.isFileOpen();
@@ -64,7 +71,10 @@ public final class AsyncReader {
     /** Returns the visible length, which includes every flush that completed before this call. */
     public CompletableFuture<Long> refreshLength() {
         return submit(result -> observeUntil(
-                Math.max(0, getLength() - 1), result, observation -> observation.isExact() ? getLength() : null));
+                Math.max(0, getLength() - 1), result, observation -> {
+                    isLengthLowerBound &= !observation.isExact();
+                    return observation.isExact() ? getLength() : null;
+                }));
     }
 
     /**

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operation {
     private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-    record Observation(InodeStatus status, VisibleLength visibleLength) {
+    /** @param elapsedNanos the time since the first chunk list arrived */
+ record Observation(InodeStatus status, VisibleLength visibleLength, long elapsedNanos) {
         boolean isExact() {
             return visibleLength.isExact();
         }
@@ -61,6 +62,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private EventLoop.@Nullable Timer listTimer;
     private EventLoop.@Nullable Timer deadline;
     private long listRequestCount;
+ private long firstListNanos;
     private boolean hasDeadlinePassed;
     private boolean isFollowing;
     private boolean isListUrgent;
@@ -200,7 +202,10 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         if (isStopped) {
             return;
         }
-        list = newList;
+        if (!list.hasStatus()) {
+ firstListNanos = loop.getNanoTime();
+ }
+ list = newList;
         priorLength = knownLength;
         long fileId = list.getStatus().getInodeId();
         request.setFileId(fileId);
@@ -227,7 +232,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
                 list.getStatus().getLength(),
                 watches.values().stream().map(OpenChunkWatch::getViews).toList());
         layout.addObservation(list, watches.values(), Math.max(priorLength, visibleLength.length()));
-        listener.onObservation(new Observation(list.getStatus(), visibleLength));
+        listener.onObservation(new Observation(list.getStatus(), visibleLength, loop.getNanoTime() - firstListNanos));
         if (!isStopped) {
             scheduleList(hasChunkStopped || visibleLength.certainty() == VisibleLength.Certainty.OUTDATED_LIST);
         }

@@ -17,6 +17,9 @@ public final class ReaderGroup {
     /** The longest chunk list that a reader requests, and the unit in which it pages through a file. */
     static final int CHUNK_PAGE_SIZE = 256;
 
+    /** How long an open that accepts a lower bound waits for the chunk servers to prove the exact length. */
+    private static final long EXACT_LENGTH_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
     private final ClientLoop loop;
     private final MetadataClient metadata;
     private final MemoryBudget readAheadBudget;
@@ -56,8 +59,15 @@ public final class ReaderGroup {
         this.hedgeTimeout = parent.hedgeTimeout;
     }
 
-    /** Returns a reader that knows the file's visible length. Any thread may call it. */
-    public CompletableFuture<AsyncReader> openReader(String path) {
+
+
+    /**
+     * Returns a reader that knows the file's visible length. Any thread may call it.
+     *
+     * @param acceptsLowerBound whether the reader may know only a lower bound, if the chunk servers prove no more promptly
+     */
+    public CompletableFuture<AsyncReader> openReader(String path, boolean acceptsLowerBound) {
+
         ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
         CompletableFuture<AsyncReader> attempt = loop.submit(result -> {
             var layout = new FileLayout();
@@ -67,14 +77,14 @@ public final class ReaderGroup {
                     request,
                     operationTimeout,
                     result,
-                    observation -> observation.isExact()
-                            ? new AsyncReader(this, observation.status().getInodeId(), layout)
+                    observation -> observation.isExact() || (acceptsLowerBound && observation.elapsedNanos() >= EXACT_LENGTH_TIMEOUT_NANOS)
+                            ? new AsyncReader(this, observation.status().getInodeId(), layout, !observation.isExact())
                             : null);
         });
         // The first list pins the file id. If that file is then deleted, another may have replaced it atomically.
         CompletableFuture<AsyncReader> reader =
                 attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
-                        ? openReader(path)
+                        ? openReader(path, acceptsLowerBound)
                         : CompletableFuture.failedFuture(error));
         reader.whenComplete((ignored, error) -> attempt.cancel(false));
         return reader;

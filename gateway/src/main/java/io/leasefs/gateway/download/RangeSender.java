@@ -1,5 +1,7 @@
 package io.leasefs.gateway.download;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.google.common.base.Ascii;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.http.HttpExchange;
@@ -13,6 +15,9 @@ import org.eclipse.jetty.http.HttpStatus;
 
 /** Answers a GET or HEAD request for content of a known length, with its preconditions and its range. */
 public final class RangeSender {
+    private static final Pattern BOUNDED_RANGE = Pattern.compile("bytes=([0-9]{1,18})-([0-9]{1,18})", Pattern.CASE_INSENSITIVE);
+    private static final List<String> CONDITION_HEADERS = List.of("If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
+
     interface RangeSource {
         /** Returns a source that starts at {@code startOffset}, and will be read up to {@code endOffset}. */
         HttpExchange.BodySource openRange(long startOffset, long endOffset) throws IOException;
@@ -20,11 +25,34 @@ public final class RangeSender {
 
     private RangeSender() {}
 
-    /** Sends the bytes that {@code input} knows to be visible. */
+    /** Sends the visible bytes. A range within the proven length does not wait for an unknown end. */
     public static void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input)
             throws IOException {
-        long length = input.getLength();
+        if (input.isLengthLowerBound() && trySendProvenRange(exchange, contentType, input)) {
+            return;
+        }
+        long length = input.resolveLength();
+        if (input.isLengthLowerBound()) {
+            exchange.setHeader("LeaseFS-Length-Is-Lower-Bound", "true");
+        }
         sendContent(exchange, contentType, length, getValidators(input, length), openFile(input));
+    }
+
+    /** The entity tag depends on the length, so a conditional request has to wait for it. */
+    private static boolean trySendProvenRange(HttpExchange exchange, String contentType, LeaseFsInputStream input) throws IOException {
+        Matcher range = BOUNDED_RANGE.matcher(exchange.getHeaderList("Range"));
+        if (!range.matches() || CONDITION_HEADERS.stream().anyMatch(name -> !exchange.getHeader(name).isEmpty())) {
+            return false;
+        }
+        long startOffset = Long.parseLong(range.group(1));
+        long endOffset = Long.parseLong(range.group(2)) + 1;
+        if (startOffset >= endOffset || endOffset > input.getKnownLength()) {
+            return false;
+        }
+        exchange.setHeader("Accept-Ranges", "bytes");
+        exchange.setHeader("Content-Range", "bytes %d-%d/*".formatted(startOffset, endOffset - 1));
+        exchange.sendStream(HttpStatus.PARTIAL_CONTENT_206, contentType, endOffset - startOffset, openFile(input).openRange(startOffset, endOffset));
+        return true;
     }
 
     static RangeSource openFile(LeaseFsInputStream input) {
