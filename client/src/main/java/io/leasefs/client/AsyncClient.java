@@ -394,9 +394,10 @@ public final class AsyncClient {
 
     public CompletableFuture<List<ChunkLocation>> getChunkLocations(String path, long offset, long length) {
         checkArgument(offset >= 0 && length >= 0, "offset %s or length %s is negative", offset, length);
-        CompletableFuture<AsyncReader> opened = openPrefix(path).thenCompose(reader -> reader.isLengthLowerBound() && length > reader.getLength() - offset
-                ? reader.refreshLength().thenApply(ignored -> reader)
-                : CompletableFuture.completedFuture(reader));
+        CompletableFuture<AsyncReader> opened = openPrefix(path)
+                .thenCompose(reader -> reader.isLengthLowerBound() && length > reader.getLength() - offset
+                        ? reader.refreshLength().thenApply(ignored -> reader)
+                        : CompletableFuture.completedFuture(reader));
         return opened.thenCompose(reader -> {
             var result = new CompletableFuture<List<ChunkLocation>>();
             long endOffset = Math.min(reader.getLength(), LongMath.saturatedAdd(offset, length));

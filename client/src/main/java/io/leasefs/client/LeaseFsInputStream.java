@@ -1,11 +1,11 @@
 package io.leasefs.client;
 
-import java.io.UncheckedIOException;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReadCursor;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,13 +23,13 @@ public final class LeaseFsInputStream extends InputStream {
     private final AsyncReader reader;
     private final ReentrantLock cursorLock = new ReentrantLock();
     private final ReadCursor cursor;
- private final boolean isPrefix;
+    private final boolean isPrefix;
     private volatile long position;
     private volatile boolean isFollowing;
     private volatile @Nullable CompletableFuture<?> pendingBlock;
 
-LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
- this.isPrefix = isPrefix;
+    LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
+        this.isPrefix = isPrefix;
         this.reader = reader;
         this.cursor = reader.createCursor(0, true);
     }
@@ -53,7 +53,7 @@ LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
                 return 0;
             }
             if (position >= (isFollowing ? getKnownLength() : resolveLength(position, 1))
- && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
+                    && (!isFollowing || BlockingCalls.waitForResult(reader.waitForData(position)) <= position)) {
                 return -1;
             }
             int byteCount = 0;
@@ -85,7 +85,7 @@ LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
         checkOpen();
         checkOffset(fileOffset);
         long length = resolveLength(fileOffset, target.remaining());
- if (target.hasRemaining() && fileOffset >= length) {
+        if (target.hasRemaining() && fileOffset >= length) {
             return -1;
         }
         try (ReadCursor rangeCursor = reader.createCursor(fileOffset, false)) {
@@ -167,7 +167,7 @@ LeaseFsInputStream(AsyncReader reader, boolean isPrefix) {
     public long getLength() {
         try {
             return resolveLength();
- } catch (IOException error) {
+        } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
     }

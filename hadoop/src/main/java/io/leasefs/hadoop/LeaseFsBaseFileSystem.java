@@ -145,7 +145,8 @@ public class LeaseFsBaseFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
-        return new FSDataInputStream(new HadoopInputStream(callRead(path, readsPrefix() ? client::openPrefix : client::openFile), statistics));
+        return new FSDataInputStream(new HadoopInputStream(
+                callRead(path, readsPrefix() ? client::openPrefix : client::openFile), statistics));
     }
 
     @Override
@@ -284,10 +285,10 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
         return converter.convertFileStatus(callRead(path, readsPrefix() ? client::getPrefixStatus : client::getStatus));
- }
+    }
 
- private boolean readsPrefix() {
- return getConf().getBoolean(READ_PREFIX_KEY, false);
+    private boolean readsPrefix() {
+        return getConf().getBoolean(READ_PREFIX_KEY, false);
     }
 
     @Override

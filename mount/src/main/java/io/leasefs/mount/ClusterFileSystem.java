@@ -110,8 +110,9 @@ public final class ClusterFileSystem implements FuseOperations {
         LeaseFsInputStream input = file.input();
         synchronized (input) {
             boolean isPastKnownLength = offset + target.remaining() > input.getKnownLength();
-            long length =
-                    file.node().identity.isGrowing() && isPastKnownLength ? refreshLength(input) : input.getKnownLength();
+            long length = file.node().identity.isGrowing() && isPastKnownLength
+                    ? refreshLength(input)
+                    : input.getKnownLength();
             if (offset < length) {
                 target.limit((int) Math.min(target.limit(), length - offset));
                 input.seek(offset);

@@ -36,13 +36,17 @@ final class ReaderActor extends Actor {
         awaitCall(
                 "open",
                 path,
-                client.openFile(path),
+                scheduler.drawChance(0.2) ? client.openPrefix(path) : client.openFile(path),
                 reader -> {
                     checker.checkRead(
                             versionIndex,
                             "open of " + path + " as file " + reader.getFileId(),
                             version -> version.paths().getEntry(path) == reader.getFileId());
-                    workload.getFiles().recordLength(reader.getFileId(), startNanos, reader.getLength());
+                    workload.getFiles()
+                            .recordLength(
+                                    reader.getFileId(),
+                                    reader.isLengthLowerBound() ? 0 : startNanos,
+                                    reader.getLength());
                     new Reading(reader).runStep();
                 },
                 code -> {

@@ -1,16 +1,17 @@
 package io.leasefs.cli.admin;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.util.List;
-import java.util.ArrayList;
-import java.io.IOException;
-import io.leasefs.protocol.wire.StuckRecovery;
-import io.leasefs.protocol.wire.RecoveryPage;
-import io.leasefs.protocol.wire.AdminRequest;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.RecoveryPage;
+import io.leasefs.protocol.wire.StuckRecovery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** Sends each decision once: a retry could apply it to a state that the operator has not seen. */
 @Command(
         name = "accept-data-loss",
@@ -20,10 +21,14 @@ final class AcceptDataLossCommand extends ConnectedCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files in recovery.")
     List<FilePath> paths;
 
-    @Option(names = {"-r", "--recursive"}, description = "Take every stuck file below each PATH, also those in the trash.")
+    @Option(
+            names = {"-r", "--recursive"},
+            description = "Take every stuck file below each PATH, also those in the trash.")
     boolean isRecursive;
 
-    @Option(names = {"-n", "--dry-run"}, description = "Print what each file would keep, and change nothing.")
+    @Option(
+            names = {"-n", "--dry-run"},
+            description = "Print what each file would keep, and change nothing.")
     boolean isDryRun;
 
     @Override
@@ -32,7 +37,11 @@ final class AcceptDataLossCommand extends ConnectedCommand {
         List<StuckRecovery> recoveries = listStuckRecoveries(connection, leaderAddress);
         for (StuckRecovery recovery : recoveries) {
             if (paths.stream().anyMatch(path -> matchesPath(recovery, path))
-                    && (isDryRun || trySendCommand(connection, leaderAddress, AdminRequest.newBuilder().setAcceptDataLossFileId(recovery.getFileId())))) {
+                    && (isDryRun
+                            || trySendCommand(
+                                    connection,
+                                    leaderAddress,
+                                    AdminRequest.newBuilder().setAcceptDataLossFileId(recovery.getFileId())))) {
                 stdout.printLine(
                         "%s %s: %d bytes available, %d known to be flushed. %s",
                         isDryRun ? "Would close" : "Closed",
@@ -52,7 +61,8 @@ final class AcceptDataLossCommand extends ConnectedCommand {
                 reportFailure(new IOException(path + " is not stuck in lease recovery"));
             } else {
                 // A recovery is listed only after it has waited for 2 s.
-                trySendCommand(connection, leaderAddress, AdminRequest.newBuilder().setAcceptDataLossPath(path.toString()));
+                trySendCommand(
+                        connection, leaderAddress, AdminRequest.newBuilder().setAcceptDataLossPath(path.toString()));
             }
         }
     }
@@ -72,7 +82,8 @@ final class AcceptDataLossCommand extends ConnectedCommand {
         }
     }
 
-    private static List<StuckRecovery> listStuckRecoveries(AdminConnection connection, String address) throws LeaseFsException {
+    private static List<StuckRecovery> listStuckRecoveries(AdminConnection connection, String address)
+            throws LeaseFsException {
         List<StuckRecovery> recoveries = new ArrayList<>();
         RecoveryPage page;
         do {

@@ -1,6 +1,5 @@
 package io.leasefs.cli.admin;
 
-import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import java.io.IOException;
@@ -97,8 +96,6 @@ public final class AdminCommand {
             return AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance());
         }
     }
-
-    
 
     @Command(
             name = "accept-metadata-loss",

@@ -1,6 +1,5 @@
 package io.leasefs.cli.file;
 
-import picocli.CommandLine.Mixin;
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
@@ -8,6 +7,7 @@ import io.leasefs.protocol.FilePath;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "cat", description = "Print files. An open file ends at its last flush.")
@@ -15,8 +15,8 @@ public final class CatCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", arity = "1..*", description = "The files.")
     List<FilePath> paths;
 
-@Mixin
-PrefixOption prefixOption;
+    @Mixin
+    PrefixOption prefixOption;
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {

@@ -38,8 +38,8 @@ public final class GetCommand extends ClientCommand {
     @Mixin
     StreamCopier copier;
 
-@Mixin
-PrefixOption prefixOption;
+    @Mixin
+    PrefixOption prefixOption;
 
     @Override
     protected void validateOptions() {

@@ -1,13 +1,16 @@
 package io.leasefs.cli.file;
 
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import java.io.IOException;
 import picocli.CommandLine.Option;
 
-import java.io.IOException;
-import io.leasefs.client.LeaseFsInputStream;
-import io.leasefs.client.LeaseFsClient;
 /** The option that reads a file whose end is unknown, as far as it is proven. */
 final class PrefixOption {
-    @Option(names = "--prefix", description = "End a file whose recovery is waiting at its proven length, with a warning, instead of waiting for its end.")
+    @Option(
+            names = "--prefix",
+            description =
+                    "End a file whose recovery is waiting at its proven length, with a warning, instead of waiting for its end.")
     boolean acceptsPrefix;
 
     /** Opens {@code path}, and warns on stderr if the stream may lack flushed bytes. */
@@ -17,7 +20,8 @@ final class PrefixOption {
         }
         LeaseFsInputStream input = client.openPrefix(path);
         if (input.isLengthLowerBound()) {
-            System.err.println("leasefs: the end of %s is unknown; reading its first %d bytes".formatted(path, input.getLength()));
+            System.err.println(
+                    "leasefs: the end of %s is unknown; reading its first %d bytes".formatted(path, input.getLength()));
         }
         return input;
     }

@@ -30,10 +30,10 @@ public final class AsyncReader {
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
     private volatile boolean isLengthLowerBound;
- private volatile boolean isClosed;
+    private volatile boolean isClosed;
 
     AsyncReader(ReaderGroup group, long fileId, FileLayout layout, boolean isLengthLowerBound) {
- this.isLengthLowerBound = isLengthLowerBound;
+        this.isLengthLowerBound = isLengthLowerBound;
         this.group = group;
         this.loop = group.getLoop();
         this.fileId = fileId;
@@ -70,11 +70,10 @@ public final class AsyncReader {
 
     /** Returns the visible length, which includes every flush that completed before this call. */
     public CompletableFuture<Long> refreshLength() {
-        return submit(result -> observeUntil(
-                Math.max(0, getLength() - 1), result, observation -> {
-                    isLengthLowerBound &= !observation.isExact();
-                    return observation.isExact() ? getLength() : null;
-                }));
+        return submit(result -> observeUntil(Math.max(0, getLength() - 1), result, observation -> {
+            isLengthLowerBound &= !observation.isExact();
+            return observation.isExact() ? getLength() : null;
+        }));
     }
 
     /**

@@ -32,7 +32,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** @param elapsedNanos the time since the first chunk list arrived */
- record Observation(InodeStatus status, VisibleLength visibleLength, long elapsedNanos) {
+    record Observation(InodeStatus status, VisibleLength visibleLength, long elapsedNanos) {
         boolean isExact() {
             return visibleLength.isExact();
         }
@@ -62,7 +62,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private EventLoop.@Nullable Timer listTimer;
     private EventLoop.@Nullable Timer deadline;
     private long listRequestCount;
- private long firstListNanos;
+    private long firstListNanos;
     private boolean hasDeadlinePassed;
     private boolean isFollowing;
     private boolean isListUrgent;
@@ -203,9 +203,9 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
             return;
         }
         if (!list.hasStatus()) {
- firstListNanos = loop.getNanoTime();
- }
- list = newList;
+            firstListNanos = loop.getNanoTime();
+        }
+        list = newList;
         priorLength = knownLength;
         long fileId = list.getStatus().getInodeId();
         request.setFileId(fileId);

@@ -18,7 +18,8 @@ public final class ReaderGroup {
     static final int CHUNK_PAGE_SIZE = 256;
 
     /** How long an open that accepts a lower bound waits for the chunk servers to prove the exact length. */
-    private static final long EXACT_LENGTH_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long EXACT_LENGTH_TIMEOUT_NANOS =
+            Duration.ofMillis(200).toNanos();
 
     private final ClientLoop loop;
     private final MetadataClient metadata;
@@ -59,8 +60,6 @@ public final class ReaderGroup {
         this.hedgeTimeout = parent.hedgeTimeout;
     }
 
-
-
     /**
      * Returns a reader that knows the file's visible length. Any thread may call it.
      *
@@ -77,7 +76,8 @@ public final class ReaderGroup {
                     request,
                     operationTimeout,
                     result,
-                    observation -> observation.isExact() || (acceptsLowerBound && observation.elapsedNanos() >= EXACT_LENGTH_TIMEOUT_NANOS)
+                    observation -> observation.isExact()
+                                    || (acceptsLowerBound && observation.elapsedNanos() >= EXACT_LENGTH_TIMEOUT_NANOS)
                             ? new AsyncReader(this, observation.status().getInodeId(), layout, !observation.isExact())
                             : null);
         });

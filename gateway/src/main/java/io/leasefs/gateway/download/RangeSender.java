@@ -1,7 +1,5 @@
 package io.leasefs.gateway.download;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import com.google.common.base.Ascii;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.http.HttpExchange;
@@ -10,13 +8,17 @@ import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Answers a GET or HEAD request for content of a known length, with its preconditions and its range. */
 public final class RangeSender {
-    private static final Pattern BOUNDED_RANGE = Pattern.compile("bytes=([0-9]{1,18})-([0-9]{1,18})", Pattern.CASE_INSENSITIVE);
-    private static final List<String> CONDITION_HEADERS = List.of("If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
+    private static final Pattern BOUNDED_RANGE =
+            Pattern.compile("bytes=([0-9]{1,18})-([0-9]{1,18})", Pattern.CASE_INSENSITIVE);
+    private static final List<String> CONDITION_HEADERS =
+            List.of("If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
 
     interface RangeSource {
         /** Returns a source that starts at {@code startOffset}, and will be read up to {@code endOffset}. */
@@ -39,9 +41,12 @@ public final class RangeSender {
     }
 
     /** The entity tag depends on the length, so a conditional request has to wait for it. */
-    private static boolean trySendProvenRange(HttpExchange exchange, String contentType, LeaseFsInputStream input) throws IOException {
+    private static boolean trySendProvenRange(HttpExchange exchange, String contentType, LeaseFsInputStream input)
+            throws IOException {
         Matcher range = BOUNDED_RANGE.matcher(exchange.getHeaderList("Range"));
-        if (!range.matches() || CONDITION_HEADERS.stream().anyMatch(name -> !exchange.getHeader(name).isEmpty())) {
+        if (!range.matches()
+                || CONDITION_HEADERS.stream()
+                        .anyMatch(name -> !exchange.getHeader(name).isEmpty())) {
             return false;
         }
         long startOffset = Long.parseLong(range.group(1));
@@ -51,7 +56,11 @@ public final class RangeSender {
         }
         exchange.setHeader("Accept-Ranges", "bytes");
         exchange.setHeader("Content-Range", "bytes %d-%d/*".formatted(startOffset, endOffset - 1));
-        exchange.sendStream(HttpStatus.PARTIAL_CONTENT_206, contentType, endOffset - startOffset, openFile(input).openRange(startOffset, endOffset));
+        exchange.sendStream(
+                HttpStatus.PARTIAL_CONTENT_206,
+                contentType,
+                endOffset - startOffset,
+                openFile(input).openRange(startOffset, endOffset));
         return true;
     }
 

@@ -65,7 +65,7 @@ final class ChunkRecovery {
     void fenceMembers() {
         finishedCopies.removeIf(copy -> !copy.stream().isOpen());
         for (Member member : members) {
-            if (member.stream != null && !member.stream.isOpen()) {
+            if (member.stream != null && (!member.stream.isOpen() || hasRegainedReplica(member))) {
                 member.reset();
             }
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
@@ -90,6 +90,16 @@ final class ChunkRecovery {
                 member.answer = answer;
             }
         }
+    }
+
+    /** Returns whether a member that answered without a replica now reports one, because a disk has returned. */
+    private boolean hasRegainedReplica(Member member) {
+        return member.answer != null
+                && !member.hasReplica()
+                && scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
+                        .anyMatch(replica -> replica.stream() == member.stream
+                                && replica.getState() == ReplicaState.UNSEALED
+                                && replica.report().getPipelineId() == pipelineId);
     }
 
     /** Forgets a replica that its server has lost since it answered or copied it. */

@@ -152,7 +152,6 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(recording.getFile().isRecovering()).isTrue();
         assertThat(listAlertKinds()).contains("recovery_waits_for_servers");
         disks.forEach(disk -> disk.setFailed(false));
-        pipeline.subList(1, 3).forEach(SimulatedNode::restartProcess);
 
         assertThat(client.recoverLease(PATH)).isEqualTo(1_000_000);
     }
@@ -222,6 +221,30 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(listAlertKinds()).contains("recovery_data_missing");
         pipeline.getFirst().crashProcess();
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
+    }
+
+    @Test
+    void asksAgainWhenDiskThatWasTakenForBlankReturns() throws IOException {
+        startCluster(2);
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        SimulatedChunkServer member = pipeline.getLast();
+        SimulatedDisk disk = findDisk(member, getPattern(recording, 0));
+        SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+        recording.getClient().crashProcess();
+        flipBit(pipeline.getFirst(), recording, 300_000);
+        wipeAndRestart(pipeline.get(1));
+        member.replaceDisks(List.of(disk));
+        member.startProcess();
+        cluster.runFor(SETTINGS.deadServerTimeout());
+        assertThat(listAlertKinds()).contains("recovery_data_missing");
+
+        disk.setFailed(true);
+        runForSeconds(10);
+        disk.restoreSnapshot(snapshot);
+        disk.setFailed(false);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(1_000_000);
     }
 
     @Test

@@ -1,32 +1,33 @@
 package io.leasefs.verification.gateway;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AutoClose;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.conf.Configuration;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpResponse;
-import java.net.URI;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import java.io.IOException;
-import io.leasefs.verification.acceptance.RunningCommand;
-import io.leasefs.verification.acceptance.CommandRunner;
-import io.leasefs.verification.acceptance.CommandResult;
-import io.leasefs.testkit.SeededContent;
-import io.leasefs.client.LeaseFsInputStream;
-import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.ClientConfig;
-import io.leasefs.cli.cluster.LocalCluster;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.testkit.SeededContent;
+import io.leasefs.verification.acceptance.CommandResult;
+import io.leasefs.verification.acceptance.CommandRunner;
+import io.leasefs.verification.acceptance.RunningCommand;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
 /** After a power cut with one server staying down, the proven part of a file in recovery is readable in every interface. */
 class StuckRecoveryTest {
     private static final String PATH = "/feeds/long";
@@ -61,7 +62,9 @@ class StuckRecoveryTest {
             recorder.sendSignal("KILL");
         }
         nodes.startNodes(nodes.getChunkServers().subList(0, 2));
-        waitUntil("every recovery waits", () -> client.getClusterStatus().getStorage().getStuckRecoveryCount() == recorders.size());
+        waitUntil(
+                "every recovery waits",
+                () -> client.getClusterStatus().getStorage().getStuckRecoveryCount() == recorders.size());
         long provenLength = client.getPrefixStatus(PATH).length();
         assertThat(provenLength).isBetween((long) FLUSH_BYTES, FLUSHED_BYTES - 1L);
         provenBytes = CONTENT.generateBytes(0, (int) provenLength);
@@ -79,7 +82,9 @@ class StuckRecoveryTest {
                 LeaseFsInputStream input = shortTimeoutClient.openFile(PATH)) {
             input.seek(provenBytes.length);
 
-            assertThatThrownBy(input::read).isInstanceOf(IOException.class).hasMessageContaining("could not be determined");
+            assertThatThrownBy(input::read)
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("could not be determined");
             assertThatThrownBy(input::getLength).isInstanceOf(UncheckedIOException.class);
         }
     }
@@ -94,7 +99,8 @@ class StuckRecoveryTest {
 
     @Test
     void commandsReadPrefixWithWarning() throws Exception {
-        for (CommandResult result : List.of(commands.runCommand("cat", "--prefix", PATH), commands.runCommand("get", "--prefix", PATH, "-"))) {
+        for (CommandResult result : List.of(
+                commands.runCommand("cat", "--prefix", PATH), commands.runCommand("get", "--prefix", PATH, "-"))) {
             assertThat(result.assertSuccess().stdout().toByteArray()).isEqualTo(provenBytes);
             assertThat(result.stderr()).contains("the end of " + PATH + " is unknown");
         }
@@ -102,19 +108,20 @@ class StuckRecoveryTest {
 
     @Test
     void gatewayServesProvenRangeAndPrefix() throws Exception {
-        HttpResponse<byte[]> range = gateway.sendRequest(gateway.createRequest(PATH).header("Range", "bytes=10-99"));
-        
+        HttpResponse<byte[]> range =
+                gateway.sendRequest(gateway.createRequest(PATH).header("Range", "bytes=10-99"));
 
         assertThat(range.statusCode()).isEqualTo(206);
         assertThat(GatewayFixture.getHeader(range, "Content-Range")).isEqualTo("bytes 10-99/*");
         assertThat(range.body()).isEqualTo(CONTENT.generateBytes(10, 90));
-        
     }
 
     @Test
     void hadoopReadsProvenRangeAndPrefix() throws Exception {
         var configuration = new Configuration();
-        configuration.set("fs.leasefs.config", gateway.cluster.nodes().getClientConfigFile().toString());
+        configuration.set(
+                "fs.leasefs.config",
+                gateway.cluster.nodes().getClientConfigFile().toString());
         try (FileSystem fileSystem = FileSystem.newInstance(URI.create("leasefs://test/"), configuration);
                 InputStream input = fileSystem.open(new Path(PATH))) {
             assertThat(input.readNBytes(provenBytes.length)).isEqualTo(provenBytes);
@@ -123,23 +130,34 @@ class StuckRecoveryTest {
         try (FileSystem fileSystem = FileSystem.newInstance(URI.create("leasefs://test/"), configuration);
                 InputStream input = fileSystem.open(new Path(PATH))) {
             assertThat(input.readAllBytes()).isEqualTo(provenBytes);
-            assertThat(fileSystem.globStatus(new Path("/feeds/*"))).extracting(FileStatus::getLen).containsExactly((long) provenBytes.length);
+            assertThat(fileSystem.globStatus(new Path("/feeds/*")))
+                    .extracting(FileStatus::getLen)
+                    .containsExactly((long) provenBytes.length);
         }
     }
 
     @Test
     void acceptsLossOfOneDirectoryAfterDryRun() throws Exception {
-        List<String> preview = commands.runCommand("admin", "accept-data-loss", "--dry-run", "-r", "/short").assertSuccess().getLines();
+        List<String> preview = commands.runCommand("admin", "accept-data-loss", "--dry-run", "-r", "/short")
+                .assertSuccess()
+                .getLines();
 
-        assertThat(preview).hasSize(2).allMatch(line -> line.matches("Would close /short/[ab]: 1048576 bytes available.*waits for chunk-3.*"));
+        assertThat(preview)
+                .hasSize(2)
+                .allMatch(
+                        line -> line.matches("Would close /short/[ab]: 1048576 bytes available.*waits for chunk-3.*"));
         assertThat(client.getPrefixStatus("/short/a").isRecovering()).isTrue();
 
-        assertThat(commands.runCommand("admin", "accept-data-loss", "-r", "/short").assertSuccess().getLines()).hasSize(2);
+        assertThat(commands.runCommand("admin", "accept-data-loss", "-r", "/short")
+                        .assertSuccess()
+                        .getLines())
+                .hasSize(2);
 
         assertThat(gateway.cluster.verifyFile("/short/a", CONTENT)).isEqualTo(FLUSH_BYTES);
         assertThat(gateway.cluster.verifyFile("/short/b", CONTENT)).isEqualTo(FLUSH_BYTES);
         assertThat(client.getPrefixStatus("/shorter").isRecovering()).isTrue();
-        commands.runCommand("admin", "accept-data-loss", "/short/a", "/shorter").assertFailure("/short/a is not in lease recovery");
+        commands.runCommand("admin", "accept-data-loss", "/short/a", "/shorter")
+                .assertFailure("/short/a is not in lease recovery");
         assertThat(client.getStatus("/shorter").isOpen()).isFalse();
     }
 
