@@ -33,6 +33,12 @@ public interface FeedStore extends AutoCloseable {
 
     InputStream openFile(String path) throws IOException;
 
+    /** Returns a stream at the start of {@code path}, in place of {@code input}, which {@link #openFile} opened there. */
+    default InputStream rewindFile(String path, InputStream input) throws IOException {
+        input.close();
+        return openFile(path);
+    }
+
     /** Returns a stream that waits for further flushes, and ends once {@code closed} is done or the file is closed. */
     InputStream followFile(String path, CompletableFuture<?> closed) throws IOException;
 

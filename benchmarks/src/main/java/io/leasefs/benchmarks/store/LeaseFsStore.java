@@ -107,6 +107,12 @@ public final class LeaseFsStore implements FeedStore {
     }
 
     @Override
+    public InputStream rewindFile(String path, InputStream input) throws IOException {
+        ((LeaseFsInputStream) input).seek(0);
+        return input;
+    }
+
+    @Override
     public OutputStream createFile(String path) throws IOException {
         return blockingClient.createFile(path);
     }

@@ -2,13 +2,13 @@ package io.leasefs.benchmarks.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterators;
 import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitLog;
 import io.leasefs.benchmarks.store.FeedStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 
@@ -47,9 +47,10 @@ public record BackgroundReads(
         store.createDirectory(directory);
         var dataSet = new DataSet(store, directory, exportCount, dataSizeBytes / Math.max(1, exportCount));
         var driver = new LoadDriver(startTime, warmUpTime, duration, List.of(), List::of);
-        List<SequentialReader> readers = dataSet.files.stream()
-                .map(file -> new SequentialReader(Iterators.cycle(file)))
-                .toList();
+        List<Export> readers = new ArrayList<>();
+        for (DataFile file : dataSet.files) {
+            readers.add(new Export(file));
+        }
         return () -> driver.measureWorkers("export", readers, 0);
     }
 }
