@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class ModuleBoundaryTest {
     private static final JavaClasses PRODUCT_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages(
                     "io.leasefs.protocol",
                     "io.leasefs.client",
@@ -26,13 +27,14 @@ class ModuleBoundaryTest {
                     "io.leasefs.http",
                     "io.leasefs.gateway",
                     "io.leasefs.monitoring",
+                    "io.leasefs.mount",
                     "io.leasefs.cli");
 
     /** The packages and classes that own threads, sockets and files. Everything else runs in the simulator. */
     private static final Pattern WIRING_NAMES = Pattern.compile("io\\.leasefs\\.("
             + String.join(
                     "|",
-                    "cli|http|gateway|monitoring",
+                    "cli|http|gateway|monitoring|mount",
                     "protocol\\.(transport|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|audit\\.(AuditFiles|FileAuditLog)|MetadataNode)",
@@ -46,13 +48,15 @@ class ModuleBoundaryTest {
     @Test
     void modulesDependOnlyOnProtocol() {
         var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of("protocol", "client", "metadata", "chunkserver", "gateway", "monitoring", "cli")) {
+        for (String module :
+                List.of("protocol", "client", "metadata", "chunkserver", "gateway", "monitoring", "mount", "cli")) {
             architecture = architecture.layer(module).definedBy("io.leasefs." + module + "..");
         }
         for (String module : List.of("gateway", "metadata", "chunkserver")) {
             architecture = architecture.whereLayer(module).mayOnlyBeAccessedByLayers("monitoring", "cli");
         }
-        architecture = architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "monitoring", "cli");
+        architecture =
+                architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "monitoring", "mount", "cli");
         architecture = architecture.whereLayer("monitoring").mayOnlyBeAccessedByLayers("cli");
         architecture.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(PRODUCT_CLASSES);
     }
