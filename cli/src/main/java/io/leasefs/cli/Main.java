@@ -20,6 +20,7 @@ import io.leasefs.cli.file.PutCommand;
 import io.leasefs.cli.file.RecoverLeaseCommand;
 import io.leasefs.cli.file.RemoveCommand;
 import io.leasefs.cli.file.RetentionCommand;
+import io.leasefs.cli.file.S3CredentialsCommand;
 import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
 import io.leasefs.cli.file.TrashCommand;
@@ -71,6 +72,7 @@ public final class Main {
             RecoverLeaseCommand.class,
             FsckCommand.class,
             HadoopClasspathCommand.class,
+            S3CredentialsCommand.class,
             MetadataServerCommand.class,
             ChunkServerCommand.class,
             GatewayCommand.class,

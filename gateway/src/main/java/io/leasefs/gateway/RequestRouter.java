@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.s3.S3Handler;
 import io.leasefs.gateway.upload.EditConditions;
 import io.leasefs.gateway.upload.TusHandler;
 import io.leasefs.gateway.upload.UploadHandler;
@@ -35,6 +36,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
     private final CorsPolicy corsPolicy;
     private final UploadHandler uploads;
     private final TusHandler resumableUploads;
+    private final S3Handler s3;
 
     RequestRouter(
             GatewayConfig config,
@@ -45,6 +47,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
         this.admission = admission;
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
+        this.s3 = new S3Handler(sharedClient, admission, downloads);
         this.uploads = new UploadHandler(timer, config.flushInterval());
         this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits());
     }
@@ -55,7 +58,9 @@ final class RequestRouter implements HttpServer.RequestHandler {
             return;
         }
         String requestPath = exchange.getPath();
-        if (requestPath.equals(READINESS_PATH)) {
+        if (S3Handler.isSigned(exchange)) {
+            s3.handleRequest(exchange);
+        } else if (requestPath.equals(READINESS_PATH)) {
             sendReadiness(exchange);
         } else if (hasPrefix(requestPath, TusHandler.PATH_PREFIX)) {
             String path = parseFilePath(requestPath, TusHandler.PATH_PREFIX);
@@ -65,6 +70,11 @@ final class RequestRouter implements HttpServer.RequestHandler {
                 SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient);
                 downloads.sendPath(exchange, access.client(), access.path());
             });
+        } else if (exchange.getHeader("Authorization").isEmpty()
+                && !requestPath.equals("/")
+                && !hasPrefix(requestPath, FILES_PREFIX)) {
+            // An anonymous S3 client expects S3's refusal.
+            s3.handleRequest(exchange);
         } else {
             handleFileRequest(exchange, requestPath);
         }

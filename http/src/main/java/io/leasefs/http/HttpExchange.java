@@ -107,10 +107,11 @@ public final class HttpExchange {
     }
 
     public boolean hasParameter(String name) throws HttpStatusException {
-        return decodeQuery().containsKey(name);
+        return getAllParameters().containsKey(name);
     }
 
-    private Map<String, String> decodeQuery() throws HttpStatusException {
+    /** Returns the query parameters. Of several values of one name it keeps the last. */
+    public Map<String, String> getAllParameters() throws HttpStatusException {
         var parameters = new HashMap<String, String>();
         try {
             UrlEncoded.decodeTo(Strings.nullToEmpty(request.getHttpURI().getQuery()), parameters::put, UTF_8);
@@ -122,7 +123,7 @@ public final class HttpExchange {
 
     /** Returns the query parameters, and refuses any that is not in {@code knownNames} with status 400. */
     public Map<String, String> getParameters(String... knownNames) throws HttpStatusException {
-        Map<String, String> parameters = decodeQuery();
+        Map<String, String> parameters = getAllParameters();
         for (String name : parameters.keySet()) {
             if (!List.of(knownNames).contains(name)) {
                 throw new HttpStatusException(
@@ -325,7 +326,7 @@ public final class HttpExchange {
         if (isUnauthorized || hasUnreadBody || error.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
             setHeader("Connection", "close");
         }
-        sendBody(error.getStatus(), "text/plain; charset=utf-8", (error.getMessage() + "\n").getBytes(UTF_8));
+        sendBody(error.getStatus(), error.getContentType(), error.getBody().getBytes(UTF_8));
         if (hasUnreadBody && (isBodyRequested || !request.getHeaders().contains(HttpHeader.EXPECT))) {
             drainBody(isChunked ? DrainLimit.CHUNKED : DrainLimit.DECLARED_LENGTH);
         }

@@ -8,12 +8,22 @@ import org.eclipse.jetty.http.HttpStatus;
 public final class HttpStatusException extends IOException {
     private final int status;
 
+    private final String contentType;
+    private final String body;
+
     public HttpStatusException(int status, String message) {
-        super(message);
-        this.status = status;
+        this(status, message, "text/plain; charset=utf-8", message + "\n");
     }
 
-    static HttpStatusException fromClusterError(LeaseFsException error) {
+    /** The response has {@code body} instead of the message. */
+    public HttpStatusException(int status, String message, String contentType, String body) {
+        super(message);
+        this.status = status;
+        this.contentType = contentType;
+        this.body = body;
+    }
+
+    public static HttpStatusException fromClusterError(LeaseFsException error) {
         int status = switch (error.getCode()) {
             case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST_400;
             case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED_401;
@@ -31,7 +41,15 @@ public final class HttpStatusException extends IOException {
         return new HttpStatusException(status, error.getFailure().getMessage());
     }
 
-    int getStatus() {
+    public int getStatus() {
         return status;
+    }
+
+    String getContentType() {
+        return contentType;
+    }
+
+    String getBody() {
+        return body;
     }
 }

@@ -32,6 +32,7 @@ final class ClusterStatusCommand extends ClusterCommand.DirectoryCommand {
     private static void writeFields(JsonGenerator json, LocalCluster cluster, List<NodeState> states)
             throws IOException {
         json.writeStringField("gateway_url", cluster.findGatewayUrl().orElse(null));
+        json.writeStringField("s3_url", cluster.findGatewayUrl().orElse(null));
         json.writeArrayFieldStart("nodes");
         for (NodeState state : states) {
             json.writeStartObject();

@@ -18,6 +18,10 @@ public final class DownloadHandler {
     private final Mp4Sender mp4Sender;
     private final LongAdder repeatedLookupCount = new LongAdder();
 
+    public interface FileSender {
+        void sendFile(LeaseFsInputStream input) throws IOException;
+    }
+
     public DownloadHandler(ScheduledExecutorService timer) {
         this.followSender = new FollowSender(timer);
         this.mp4Sender = new Mp4Sender(followSender);
@@ -48,7 +52,11 @@ public final class DownloadHandler {
     private boolean trySendPath(HttpExchange exchange, LeaseFsClient client, String path, ReadOptions options)
             throws IOException {
         try {
-            sendCurrentFile(exchange, client, path, options);
+            sendCurrentFile(
+                    exchange,
+                    client,
+                    path,
+                    input -> sendFile(exchange, ContentTypes.getContentType(path), input, options));
             return true;
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.IS_DIRECTORY) {
@@ -59,14 +67,14 @@ public final class DownloadHandler {
     }
 
     /** Opens {@code path} again if its file is deleted before the response starts, because another may have replaced it. */
-    private void sendCurrentFile(HttpExchange exchange, LeaseFsClient client, String path, ReadOptions options)
+    public void sendCurrentFile(HttpExchange exchange, LeaseFsClient client, String path, FileSender sender)
             throws IOException {
         long deletedFileId = -1;
         while (true) {
             LeaseFsInputStream input = client.openFile(path);
             long fileId = input.getFileId();
             try (input) {
-                sendFile(exchange, ContentTypes.getContentType(path), input, options);
+                sender.sendFile(input);
                 return;
             } catch (LeaseFsException error) {
                 if (error.getCode() != ErrorCode.NOT_FOUND || fileId == deletedFileId || !exchange.tryResetContent()) {

@@ -3,8 +3,11 @@ package io.leasefs.metadata.access;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -18,9 +21,10 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
- * What an AWS Signature Version 4 permits, taken from the signed bytes alone.
+ * What an AWS signature permits, taken from the signed bytes alone.
  *
  * @param path the object's file, or else the directory whose keys are listed
  */
@@ -30,6 +34,11 @@ record SignedS3Request(FilePath path, boolean isObject, long expiryMillis) {
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX", Locale.ROOT);
 
     static boolean isAuthentic(S3Signature signature, String secretAccessKey) {
+        if (signature.getIsVersion2()) {
+            HashCode hash = Hashing.hmacSha1(secretAccessKey.getBytes(UTF_8))
+                    .hashString(signature.getCanonicalRequest(), UTF_8);
+            return hasSignature(signature, BaseEncoding.base64().encode(hash.asBytes()));
+        }
         List<String> scope = Splitter.on('/').limit(5).splitToList(signature.getCredentialScope());
         if (scope.size() != 4 || !scope.subList(2, 4).equals(List.of("s3", "aws4_request"))) {
             return false;
@@ -46,12 +55,14 @@ record SignedS3Request(FilePath path, boolean isObject, long expiryMillis) {
                 Hashing.sha256()
                         .hashString(signature.getCanonicalRequest(), UTF_8)
                         .toString());
+        return hasSignature(
+                signature,
+                Hashing.hmacSha256(key).hashString(stringToSign, UTF_8).toString());
+    }
+
+    private static boolean hasSignature(S3Signature signature, String expectedSignature) {
         return MessageDigest.isEqual(
-                Hashing.hmacSha256(key)
-                        .hashString(stringToSign, UTF_8)
-                        .toString()
-                        .getBytes(UTF_8),
-                signature.getSignature().getBytes(UTF_8));
+                expectedSignature.getBytes(UTF_8), signature.getSignature().getBytes(UTF_8));
     }
 
     /** Throws {@code NOT_FOUND} if the request names no valid path. */
@@ -61,6 +72,9 @@ record SignedS3Request(FilePath path, boolean isObject, long expiryMillis) {
             checkArgument(
                     lines.size() == 4 && List.of("GET", "HEAD").contains(lines.get(0)),
                     "the method must be GET or HEAD");
+            if (signature.getIsVersion2()) {
+                return parseVersion2(lines.get(3), nowMillis);
+            }
             Map<String, String> query = Splitter.on('&')
                     .omitEmptyStrings()
                     .withKeyValueSeparator('=')
@@ -94,6 +108,22 @@ record SignedS3Request(FilePath path, boolean isObject, long expiryMillis) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "the signed request is malformed: %s", error.getMessage());
         }
+    }
+
+    /** {@code text} holds the expiry in seconds and, in the next line, the path with an optional query. */
+    private static SignedS3Request parseVersion2(String text, long nowMillis) throws LeaseFsException {
+        List<String> parts = Splitter.on(CharMatcher.anyOf("\n?")).limit(3).splitToList(text);
+        long expiryMillis = TimeUnit.SECONDS.toMillis(Long.parseLong(parts.getFirst()));
+        checkArgument(
+                parts.size() > 1
+                        && expiryMillis
+                                <= nowMillis
+                                        + MAX_PRESIGNED_VALIDITY
+                                                .plus(MAX_CLOCK_SKEW)
+                                                .toMillis(),
+                "Expires must be at most %s days ahead",
+                MAX_PRESIGNED_VALIDITY.toDays());
+        return new SignedS3Request(parsePath(S3Names.decodeComponent(parts.get(1))), true, expiryMillis);
     }
 
     private static FilePath parsePath(String path) throws LeaseFsException {

@@ -1,0 +1,134 @@
+package io.leasefs.gateway.s3;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.ListingPage;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over a bucket's keys in order. A directory's key ends with a slash, so it follows the siblings that extend
+ * its name with a lower character: "a.ts" precedes "a/", although a listing has "a" first.
+ */
+final class KeyCursor {
+    private final LeaseFsClient client;
+    private final String bucketPath;
+    private final String prefix;
+    private final String startAfterKey;
+    private final boolean isRecursive;
+    private final int pageSize;
+    private final ArrayDeque<Level> levels = new ArrayDeque<>();
+
+    /** @param file null for a directory, whose key ends with a slash */
+    record Entry(String key, @Nullable FileStatus file) {}
+
+    KeyCursor(
+            LeaseFsClient client, String bucket, String prefix, String startAfterKey, boolean isRecursive, int pageSize)
+            throws IOException {
+        this.client = client;
+        this.bucketPath = "/" + bucket + "/";
+        this.prefix = prefix;
+        this.startAfterKey = startAfterKey;
+        this.isRecursive = isRecursive;
+        this.pageSize = pageSize;
+        if (startAfterKey.startsWith(prefix) || startAfterKey.compareTo(prefix) < 0) {
+            levels.push(new Level(prefix.substring(0, prefix.lastIndexOf('/') + 1)));
+        }
+    }
+
+    /** Returns null after the last key. A recursive cursor returns only files. */
+    @Nullable
+    Entry readEntry() throws IOException {
+        while (!levels.isEmpty()) {
+            Entry entry = levels.element().readEntry();
+            if (entry == null) {
+                levels.pop();
+            } else if (entry.file() == null && isRecursive) {
+                if (entry.key().compareTo(startAfterKey) > 0 || startAfterKey.startsWith(entry.key())) {
+                    levels.push(new Level(entry.key()));
+                }
+            } else if (entry.key().compareTo(startAfterKey) > 0) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    /** Returns null if the path does not exist or is not valid. */
+    private @Nullable ListingPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
+        try {
+            return client.listDirectoryPage(bucketPath + key, startAfterName, maxEntryCount, false);
+        } catch (LeaseFsException error) {
+            if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
+                return null;
+            }
+            throw error;
+        }
+    }
+
+    /** The position in one directory. */
+    private final class Level {
+        private final String directoryKey;
+        private final PriorityQueue<Entry> entries = new PriorityQueue<>(Comparator.comparing(Entry::key));
+        private String lastName = "";
+        private boolean hasMorePages = true;
+
+        Level(String directoryKey) throws IOException {
+            this.directoryKey = directoryKey;
+            String startKey = Comparators.max(prefix, startAfterKey);
+            if (!startKey.startsWith(directoryKey)) {
+                return;
+            }
+            lastName = Splitter.on('/')
+                    .split(startKey.substring(directoryKey.length()))
+                    .iterator()
+                    .next();
+            // The listing starts after this name. Only the name itself and its prefixes can still have later keys.
+            for (int length = 1; length <= Math.min(lastName.length(), FilePath.MAX_NAME_BYTES); length++) {
+                if (length == lastName.length() || lastName.charAt(length) < '/') {
+                    addPath(directoryKey + lastName.substring(0, length));
+                }
+            }
+        }
+
+        @Nullable
+        Entry readEntry() throws IOException {
+            // Every unread name, and so its key, follows lastName.
+            while (hasMorePages
+                    && (entries.isEmpty() || entries.element().key().compareTo(directoryKey + lastName) > 0)) {
+                ListingPage page = findPage(directoryKey, lastName, pageSize);
+                if (page == null || !page.isDirectory()) {
+                    hasMorePages = false;
+                    break;
+                }
+                for (FileStatus status : page.entries()) {
+                    lastName = status.getName();
+                    addEntry(directoryKey + lastName, status.isDirectory() ? null : status);
+                }
+                hasMorePages = page.hasMore() && (directoryKey + lastName).startsWith(prefix);
+            }
+            return entries.poll();
+        }
+
+        private void addPath(String key) throws IOException {
+            ListingPage page = key.startsWith(prefix) ? findPage(key, "", 1) : null;
+            if (page != null) {
+                addEntry(key, page.isDirectory() ? null : page.entries().getFirst());
+            }
+        }
+
+        private void addEntry(String key, @Nullable FileStatus file) {
+            if (key.startsWith(prefix)) {
+                entries.add(new Entry(file == null ? key + "/" : key, file));
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.leasefs.gateway.s3;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.RequestAdmission;
+import io.leasefs.gateway.download.ContentTypes;
+import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.download.RangeSender;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.RedeemedAccess;
+import io.leasefs.protocol.wire.S3Signature;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.eclipse.jetty.http.DateGenerator;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Serves the read operations of S3, with the bucket in the path. Each acts with the access that its signature redeems. */
+public final class S3Handler {
+    private static final ImmutableMap<String, String> HEADERS_BY_PARAMETER = ImmutableMap.of(
+            "response-content-disposition", "Content-Disposition", "response-cache-control", "Cache-Control");
+
+    private static final Set<String> OBJECT_PARAMETER_NAMES = Sets.union(
+            HEADERS_BY_PARAMETER.keySet(), Set.of(SignatureParser.VERSION_2_KEY_PARAMETER, "Expires", "Signature"));
+
+    private final LeaseFsClient sharedClient;
+    private final RequestAdmission admission;
+    private final DownloadHandler downloads;
+
+    public S3Handler(LeaseFsClient sharedClient, RequestAdmission admission, DownloadHandler downloads) {
+        this.sharedClient = sharedClient;
+        this.admission = admission;
+        this.downloads = downloads;
+    }
+
+    /** Returns whether a request has an AWS signature. Its path does not matter, so a bucket may have any name. */
+    public static boolean isSigned(HttpExchange exchange) throws HttpStatusException {
+        Map<String, String> parameters = exchange.getAllParameters();
+        return exchange.getHeader("Authorization").startsWith("AWS")
+                || parameters.containsKey("X-Amz-Algorithm")
+                || parameters.containsKey(SignatureParser.VERSION_2_KEY_PARAMETER);
+    }
+
+    public void handleRequest(HttpExchange exchange) throws IOException {
+        try {
+            admission.runDownload(exchange, this::routeRequest);
+        } catch (S3Exception error) {
+            throw error.toResponse();
+        } catch (HttpStatusException error) {
+            throw S3Exception.fromStatus(error).toResponse();
+        } catch (LeaseFsException error) {
+            throw S3Exception.fromStatus(HttpStatusException.fromClusterError(error))
+                    .toResponse();
+        }
+    }
+
+    private void routeRequest(HttpExchange exchange) throws IOException {
+        Map<String, String> parameters = exchange.getAllParameters();
+        S3Signature signature = SignatureParser.parseSignature(exchange, parameters);
+        if (!exchange.getMethod().equals("GET") && !exchange.isHeadRequest()) {
+            throw S3Exception.createNotImplemented("the method " + exchange.getMethod());
+        }
+        String path = exchange.getPath();
+        List<String> parts = Splitter.on('/').limit(3).splitToList(path);
+        String bucket = parts.size() > 1 ? parts.get(1) : "";
+        if (path.equals("/")) {
+            checkParameters(parameters, Set.of());
+            listBuckets(sharedClient.redeemS3Signature(signature)).sendDocument(exchange);
+        } else if (parts.size() < 3 || parts.get(2).isEmpty()) {
+            checkParameters(parameters, exchange.isHeadRequest() ? Set.of() : ObjectListing.PARAMETER_NAMES);
+            sendBucket(exchange, signature, bucket, parameters);
+        } else {
+            checkParameters(parameters, OBJECT_PARAMETER_NAMES);
+            sendObject(exchange, createClient(sharedClient.redeemS3Signature(signature)), path, parameters);
+        }
+    }
+
+    /** Any other parameter selects another operation, such as {@code ?acl}, or a feature such as a version. */
+    private static void checkParameters(Map<String, String> parameters, Set<String> knownNames) throws S3Exception {
+        for (String name : parameters.keySet()) {
+            if (!knownNames.contains(name)
+                    && !name.equals("x-id")
+                    && !Ascii.toLowerCase(name).startsWith("x-amz-")) {
+                throw S3Exception.createNotImplemented("the parameter " + name);
+            }
+        }
+    }
+
+    private XmlDocument listBuckets(RedeemedAccess access) throws IOException {
+        var timesByName = new TreeMap<String, Long>();
+        if (access.getBucketNamesList().contains("")) {
+            for (FileStatus entry : createClient(access).listDirectory("/")) {
+                if (entry.isDirectory()) {
+                    timesByName.put(entry.getName(), entry.modificationTimeMillis());
+                }
+            }
+        } else {
+            access.getBucketNamesList().forEach(name -> timesByName.put(name, 0L));
+        }
+        var xml = new XmlDocument("ListAllMyBucketsResult", true)
+                .openElement("Owner")
+                .addElement("ID", "leasefs")
+                .closeElement()
+                .openElement("Buckets");
+        timesByName.forEach((name, timeMillis) -> xml.openElement("Bucket")
+                .addElement("Name", name)
+                .addTime("CreationDate", timeMillis)
+                .closeElement());
+        return xml;
+    }
+
+    private void sendBucket(HttpExchange exchange, S3Signature signature, String bucket, Map<String, String> parameters)
+            throws IOException {
+        boolean listsBucketDirectory = !parameters.getOrDefault("prefix", "").contains("/");
+        LeaseFsClient client;
+        try {
+            RedeemedAccess access = sharedClient.redeemS3Signature(signature);
+            client = createClient(access);
+            // A token whose prefix lies below the bucket may not look at the bucket's directory.
+            boolean isKnownBucket =
+                    exchange.isHeadRequest() && access.getBucketNamesList().contains(bucket);
+            if (bucket.isEmpty()
+                    || (listsBucketDirectory
+                            && !isKnownBucket
+                            && !client.listDirectoryPage("/" + bucket, "", 1, false)
+                                    .isDirectory())) {
+                throw createNoSuchBucket(bucket);
+            }
+        } catch (NotFoundException _) {
+            if (listsBucketDirectory) {
+                throw createNoSuchBucket(bucket);
+            }
+            // The prefix is not a valid path, so the client refuses it before any request and the cursor finds no key.
+            client = sharedClient;
+        }
+        new ObjectListing(client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters)
+                .listObjects()
+                .sendDocument(exchange);
+    }
+
+    private void sendObject(HttpExchange exchange, LeaseFsClient client, String path, Map<String, String> parameters)
+            throws IOException {
+        var noSuchKey = new HttpStatusException(HttpStatus.NOT_FOUND_404, path + " is not a file");
+        if (!FilePath.parse(path).toString().equals(path)) {
+            throw noSuchKey;
+        }
+        try {
+            downloads.sendCurrentFile(exchange, client, path, input -> {
+                exchange.setHeader("Cache-Control", "private, no-cache");
+                // S3 clients require it, also for a file that may still change within this second.
+                exchange.setHeader("Last-Modified", DateGenerator.formatDate(input.getModificationTimeMillis()));
+                HEADERS_BY_PARAMETER.forEach((name, header) -> {
+                    if (parameters.containsKey(name)) {
+                        exchange.setHeader(header, parameters.get(name));
+                    }
+                });
+                RangeSender.sendFile(exchange, ContentTypes.getContentType(path), input);
+            });
+        } catch (LeaseFsException error) {
+            throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY
+                    ? noSuchKey
+                    : error;
+        }
+    }
+
+    private LeaseFsClient createClient(RedeemedAccess access) {
+        return sharedClient.withToken(Token.fromRedeemedAccess(access));
+    }
+
+    private static S3Exception createNoSuchBucket(String bucket) {
+        return new S3Exception(HttpStatus.NOT_FOUND_404, "NoSuchBucket", "/" + bucket + " is not a directory");
+    }
+}

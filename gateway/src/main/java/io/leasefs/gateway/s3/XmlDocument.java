@@ -1,0 +1,71 @@
+package io.leasefs.gateway.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.xml.XmlEscapers;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.leasefs.http.HttpExchange;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Builds the XML of one response. */
+final class XmlDocument {
+    static final String CONTENT_TYPE = "application/xml";
+
+    private static final String NAMESPACE_ATTRIBUTE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
+    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+
+    private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+    private final ArrayDeque<String> openElementNames = new ArrayDeque<>();
+
+    XmlDocument(String rootName, boolean hasNamespace) {
+        text.append('<')
+                .append(rootName)
+                .append(hasNamespace ? NAMESPACE_ATTRIBUTE : "")
+                .append('>');
+        openElementNames.push(rootName);
+    }
+
+    @CanIgnoreReturnValue
+    XmlDocument openElement(String name) {
+        text.append('<').append(name).append('>');
+        openElementNames.push(name);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    XmlDocument closeElement() {
+        text.append("</").append(openElementNames.pop()).append('>');
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    XmlDocument addElement(String name, Object value) {
+        openElement(name).text.append(XmlEscapers.xmlContentEscaper().escape(value.toString()));
+        return closeElement();
+    }
+
+    /** Adds a time in whole seconds, so that it equals the object's {@code Last-Modified}. */
+    @CanIgnoreReturnValue
+    XmlDocument addTime(String name, long timeMillis) {
+        return addElement(name, TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis)));
+    }
+
+    String finishDocument() {
+        while (!openElementNames.isEmpty()) {
+            closeElement();
+        }
+        return text.toString();
+    }
+
+    void sendDocument(HttpExchange exchange) throws IOException {
+        exchange.sendBody(HttpStatus.OK_200, CONTENT_TYPE, finishDocument().getBytes(UTF_8));
+    }
+}
