@@ -357,9 +357,17 @@ public final class VolumeSet {
     /** Completes once all of {@code futures} have, or {@link #START_TIMEOUT} after the first one has succeeded. */
     private CompletableFuture<Void> waitForDisks(List<? extends CompletableFuture<?>> futures) {
         CompletableFuture<Void> result = waitForAll(futures);
-        futures.forEach(
-                future -> future.thenRun(() -> loop.schedule(START_TIMEOUT.toNanos(), () -> result.complete(null))));
+        futures.forEach(future -> future.thenRun(() -> completeAfterSeconds(result, START_TIMEOUT.toSeconds())));
         return result;
+    }
+
+    /** Counts timers of one second, so that a pause of the process is not taken for a hung disk. */
+    private void completeAfterSeconds(CompletableFuture<Void> result, long secondCount) {
+        if (secondCount == 0) {
+            result.complete(null);
+        } else if (!result.isDone()) {
+            loop.schedule(Duration.ofSeconds(1).toNanos(), () -> completeAfterSeconds(result, secondCount - 1));
+        }
     }
 
     private static IOException createStartTimeout() {
