@@ -1,5 +1,6 @@
 package io.leasefs.simulator;
 
+import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.Protocols;
@@ -201,6 +202,10 @@ final class FaultInjector {
         SimulatedDisk disk = scheduler.drawElement(server.getDisks());
         if (kind == FaultKind.DISK_STALL) {
             disk.stallFor(duration);
+            // A server that starts during such a stall runs without the disk until it answers.
+            if (duration.compareTo(VolumeSet.START_TIMEOUT) >= 0) {
+                budget.recordDiskOutage(server);
+            }
             return () -> {};
         }
         disk.setFull(true);

@@ -51,7 +51,7 @@ public final class ReplicaInspector {
         return findDeviation(_ -> false);
     }
 
-    /** @param hadDiskOutage selects the servers on which a deletion may have failed. They find its file at the next start. */
+    /** @param hadDiskOutage selects the servers on which a creation may have failed. They find its file at the next start. */
     Optional<String> findDeviation(Predicate<SimulatedChunkServer> hadDiskOutage) {
         var liveChunkIds = new TreeSet<ChunkId>();
         for (FileInode file : cluster.listFiles()) {

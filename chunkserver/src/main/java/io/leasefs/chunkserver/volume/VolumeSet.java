@@ -35,7 +35,7 @@ public final class VolumeSet {
     private static final int CHECKS_PER_POSITION_WRITE = 20;
 
     /** A start waits this long for the state file of a disk, unless no disk has answered. */
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+    public static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
     /** Takes over the inventory of a disk that has returned. */
     public interface ReturnListener {
