@@ -147,6 +147,19 @@ during it, when every pause or slow sync of the remaining follower counts, and 3
 suite. Six seconds had a gap above 100 ms. The leader, whose cores that suite shared, had collector pauses of up to 180 ms then. The
 gaps of 237 and 135 ms came before any pause above 50 ms. Other programs' writes to the disk are their suspected cause; syncs were not timed.
 
+## Twenty minutes on idle machines
+
+Release 0.1.0's code, on three virtual machines of 8 cores that ran nothing else, with up to 2.5% of the CPU time stolen
+and no follower outage: p50 8.5 ms, p99 27.6 ms, and a longest gap of 91 ms in 24 M edits and 13 images. During images p99
+was 30.2 ms and the longest gap 83 ms. So the gap's target is met, and p99 misses by 2.6 ms, between images as well.
+
+The cause is the leader's young collection: 16 ms every 2 s, which is 0.8% of the time, on top of a median of 8.5 ms on
+a network with round trips of 2 ms or more. Half of a pause scans 52,000 dirty cards, and a quarter copies 10 MB. The
+leader allocates 143 MB/s, and no site has over 4% of that.
+
+`-XX:MaxNewSize=96m -XX:GCCardSizeInBytes=128` gave pauses of 6 to 11 ms, and a median per-second p99 of 21 ms against 23,
+in a sample of 50 s. The cold start with it took 35 s, though with a pretouched heap too. It is not the default.
+
 ## Stat
 
 The loop was saturated, and spent 31% of its time on sending, two thirds of that on waking I/O threads. Reads ran in

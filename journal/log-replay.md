@@ -100,3 +100,30 @@ replay 17 s for 9 CPU seconds, because the loop also serves 11,500 connections. 
 - Delaying the clients' handshakes, which cost about 30 CPU seconds before clients backed off. Writers need the leader more
   urgently than repair needs the view.
 - An ahead-of-time cache. The JVM's start takes 2.5 s.
+
+## Where 8 cores go
+
+Release 0.1.0's code ran on three virtual machines of 8 cores, with TLS, 9,000 writers and 120 MB of log. The view was
+complete after 27.4 s in one start, and after more than 29 s in the next. A later build with a somewhat shorter log took
+25.8 s. The target of 20 s is missed, and the cores are the limit: they were about 90% busy from the fourth second on.
+
+| CPU seconds of one server in its first 29 s | |
+|---|---|
+| workers: decoding the image, and merging 936 M replicas | 37 to 38 |
+| gRPC and TLS: 12,000 to 15,000 accepted sockets, and 1.9 GB of reports | 30 to 35 |
+| collector, including the first touch of 7 GB | 36 to 38 |
+| compilers, without their threads that had exited | 16 to 19 |
+| the loop: the replay | 10 to 11 |
+| whole process | 159 to 171 |
+
+The machine's network tunnel takes about half a core more. So 20 s offer at most 150 CPU seconds even if all work were
+parallel, and the JVM's start and the replay are not.
+
+| Attempt, one start each | Result |
+|---|---|
+| C2's thresholds raised 5 to 33 times | Compilers 11 to 13 CPU seconds, but gRPC and TLS 44 to 47. No gain. |
+| Huge pages, and promotion at the first collection | Collector 30 to 35. No complete view within 29 s. |
+| A pretouched heap, and a young generation of 96 MB | 35.1 s. |
+
+Reaching 20 s needs less work, not tuning: incremental images in place of the replay, and locations that a restarted
+server loads from its own disk and verifies by each chunk server's digest, in place of full reports.
