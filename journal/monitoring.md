@@ -39,3 +39,34 @@ assigned to `textContent`, and the page's policy requires trusted types.
 - A path of 4,096 bytes passed every assertion and filled several screens. A cell now scrolls after four lines.
 - An alert's remedy held a file's path unquoted inside a command that an operator would copy. It is quoted now.
 - With silent servers, "0 chunks at risk" was misleading, and "≥ 0" meaningless. The page now says what is not counted.
+
+## Feeds that stop, and outages
+
+A killed recorder left the page 33 s later, when lease recovery closed its file, and the page said "Healthy". It knew only
+open files.
+
+| Option | Problem |
+|---|---|
+| the leader remembers closed files | a failover or restart forgets a dead feed, and an outage is when feeds die |
+| report every expired lease | a killed batch job raises the alert, and a camera that hangs up, whose file closes normally, does not |
+| pair each closed file with a later one of a similar name | `cam2` hides the death of `cam1` |
+| **a writer declares its feed, and the log keeps it** | one more edit per recording, and an operator must dismiss a feed that was stopped on purpose |
+
+The names of HTTP feeds are derived, because ffmpeg's segment muxer can add nothing to its requests but the URL. Only a date or a
+number that stands alone is masked, so that camera numbers stay. An upload joins at its first flush, which keeps short
+chunked uploads out.
+
+Stalls did not need the log. Every member already received the flushes in the heartbeats, and only the leader kept them.
+
+The page computed its own severity, from CSS classes, so it could say "Warning" with no alert, and `admin status` disagreed with it.
+One class now judges the members' answers for both, and for the metrics. A lost majority can only be seen there: no single server
+knows it.
+
+Gateways have no token, so their heartbeats carry a secret derived from the node credentials. They go to every member and are not
+logged, which costs a forgotten dead gateway after a restart of all members.
+
+To follow a failover, the page must authenticate at another origin, and a script cannot read the browser's Basic password.
+Echoing the token would put the root token into the page. The data has a ticket instead, which reads nothing but that data.
+
+The first browser test over TLS found that the page had never worked there: the overview protocol required a chunk server's
+certificate, so each member showed the others as unreachable.

@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: Open files have stopped flushing. The status page lists them.
 
+      - alert: LeaseFsFeedStopped
+        expr: leasefs_cluster_recordings{state=~"never_started|ended_abnormally|no_successor"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Feeds record nothing. The status page lists them.
+
       - alert: LeaseFsSpaceLow
         expr: leasefs_cluster_available_bytes / leasefs_cluster_capacity_bytes < 0.15
         for: 10m
@@ -85,14 +92,14 @@ groups:
           summary: The certificate expires within 30 days. Run leasefs credentials renew.
 
       - alert: LeaseFsServiceRefused
-        expr: leasefs_alert{kind=~"cluster_full|metadata_disk_full|metadata_loss"}
+        expr: leasefs_alert{kind=~"too_few_chunk_servers|cluster_full|metadata_disk_full|metadata_loss"}
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The cluster refuses new recordings. leasefs admin status prints the remedy.
 
       - alert: LeaseFsOperatorNeeded
-        expr: leasefs_alert{kind!~"cluster_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining|maintenance"}
+        expr: leasefs_alert{kind!~"too_few_chunk_servers|chunks_under_replicated|space_low|certificate_expiring|recording_stalled|feed_.*|cluster_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining|maintenance"}
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -3,9 +3,12 @@ package io.leasefs.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.leasefs.metadata.audit.FileAuditLog;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.raft.backup.BackupFile;
 import io.leasefs.metadata.raft.backup.GroupRestore;
@@ -16,10 +19,12 @@ import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +43,7 @@ public final class MetadataNode implements AutoCloseable {
     private final Closer resources = Closer.create();
     private volatile boolean isClosing;
     private @Nullable OverviewCollector overviewCollector;
+    private @Nullable NodeRegistry nodeRegistry;
 
     private MetadataNode() {}
 
@@ -72,6 +78,23 @@ public final class MetadataNode implements AutoCloseable {
 
     public OverviewCollector getOverviewCollector() {
         return requireNonNull(overviewCollector);
+    }
+
+    /** Adds this server's certificate and the URL of its status page to its status. */
+    public void describeEndpoints(NodeCredentials credentials, String address, Optional<String> monitoringAddress) {
+        MetadataServerStatus.Builder fields = MetadataServerStatus.newBuilder();
+        credentials
+                .findCertificateExpiryTime()
+                .ifPresent(time -> fields.setCertificateExpiryMillis(time.toEpochMilli()));
+        monitoringAddress.map(HostAndPort::fromString).ifPresent(listener -> {
+            String host = listener.getHost();
+            boolean isWildcard = InetAddresses.isInetAddress(host)
+                    && InetAddresses.forString(host).isAnyLocalAddress();
+            fields.setMonitoringUrl((fields.hasCertificateExpiryMillis() ? "https://" : "http://")
+                    + HostAndPort.fromParts(
+                            isWildcard ? HostAndPort.fromString(address).getHost() : host, listener.getPort()));
+        });
+        requireNonNull(nodeRegistry).setLocalFields(fields.build());
     }
 
     private void startServer(MetadataNodeConfig config, ListenerConfig listener) throws IOException {
@@ -113,6 +136,8 @@ public final class MetadataNode implements AutoCloseable {
         CompletableFuture.runAsync(server::start, loop).join();
         overviewCollector = new OverviewCollector(config.clusterId(), loop, network, server);
         overviewCollector.startListening();
+        nodeRegistry = server.getNodeRegistry();
+        nodeRegistry.startListening(network, listener.credentials().deriveHeartbeatSecret(), editLog::getMembership);
         // Bound first, so that clients are redirected and status is answered while a large image loads.
         network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));
         editLog.start(server);

@@ -13,6 +13,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
+import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.overview.OverviewPager;
 import io.leasefs.metadata.report.LocationStore;
@@ -56,6 +57,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             "the leader's log may lack this token's revocation; use the root token";
 
     private final EventLoop loop;
+    private final NodeRegistry nodeRegistry;
     private final Executor workerPool;
     private final Network network;
     private final EditLog editLog;
@@ -83,6 +85,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         this.auditLog = auditLog;
         this.auditor = new Auditor(auditLog, loop::getWallClockMillis);
         this.loop = loop;
+        this.nodeRegistry = new NodeRegistry(loop);
         this.workerPool = workerPool;
         this.network = network;
         this.editLog = editLog;
@@ -204,6 +207,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             callback.accept(MetadataResponse.newBuilder()
                     .setClusterStatus(describeCluster())
                     .build());
+        } else if (request.getAdmin().hasForgetGatewayName()) {
+            nodeRegistry.forgetNode(request.getAdmin().getForgetGatewayName());
+            callback.accept(Responses.SUCCESS);
         } else if (request.getAdmin().hasOverrideVoteGate()) {
             editLog.overrideVoteGate();
             callback.accept(Responses.SUCCESS);
@@ -259,9 +265,13 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 || request.getEdit().hasMakeDirectory();
     }
 
+    NodeRegistry getNodeRegistry() {
+        return nodeRegistry;
+    }
+
     @Override
     public OverviewPager startOverview() {
-        return new OverviewPager(describeCluster(), state, getStorage().findFlushTracker());
+        return new OverviewPager(describeCluster(), getStorage().getRecordingMonitor());
     }
 
     @Override
@@ -271,6 +281,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                         .setIsLeader(leader != null)
                         .setReportedServerCount(getStorage().countReportedServers())
                         .setAppliedIndex(state.getAppliedIndex()));
+        nodeRegistry.describeNodes(status);
         if (leader != null) {
             status.setFileCount(state.getNamespace().getFileCount()
                             - state.getNamespace().getTrash().getFileCount())
@@ -278,6 +289,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     .setSessionCount(state.getSessions().getSessionCount());
             getStorage().describeStorage(status);
             leader.describeLifecycle(status);
+            status.addAllRecordingProblems(getStorage().getRecordingMonitor().summarizeProblems());
         }
         return status.build();
     }

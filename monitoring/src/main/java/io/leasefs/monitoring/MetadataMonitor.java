@@ -5,16 +5,20 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.metadata.MetadataNode;
+import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.metadata.overview.OverviewCollector;
+import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.NodeStatus;
 import io.leasefs.protocol.wire.RecordingStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.protocol.wire.TrashStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -29,9 +33,9 @@ public final class MetadataMonitor implements NodeMonitor {
     private final OverviewCollector overviewCollector;
     private final StatusPage statusPage;
 
-    public MetadataMonitor(MetadataNode node) {
+    public MetadataMonitor(MetadataNode node, NodeCredentials credentials) {
         overviewCollector = node.getOverviewCollector();
-        statusPage = new StatusPage(overviewCollector);
+        statusPage = new StatusPage(overviewCollector, credentials);
     }
 
     @Override
@@ -56,6 +60,11 @@ public final class MetadataMonitor implements NodeMonitor {
     }
 
     @Override
+    public boolean handleTicketRequest(HttpExchange exchange) throws IOException {
+        return statusPage.sendDataIfTicketMatches(exchange);
+    }
+
+    @Override
     public void handleRequest(HttpExchange exchange) throws IOException {
         if (StatusPage.hasPath(exchange.getPath())) {
             statusPage.sendContent(exchange);
@@ -69,8 +78,9 @@ public final class MetadataMonitor implements NodeMonitor {
         MemberOverview overview = NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchLocalOverview());
         ClusterStatus status = overview.getStatus();
         addServerSamples(samples, status.getServer());
-        listAlerts(status).stream()
-                .map(Alert::getKind)
+        var diagnosis = new Diagnosis(List.of(overview), Instant.now());
+        diagnosis.listFindings().stream()
+                .map(finding -> finding.getAlert().getKind())
                 .distinct()
                 .forEach(kind ->
                         samples.addGauge("alert", "An alert that 'leasefs admin status' explains.", 1, "kind", kind));
@@ -79,6 +89,11 @@ public final class MetadataMonitor implements NodeMonitor {
             addRepairSamples(samples, status.getStorage());
             addChunkServerSamples(samples, status.getStorage().getServersList());
             addRecordingSamples(samples, overview.getRecordingsList());
+            List<NodeStatus> gateways = diagnosis.listGateways();
+            long downCount = gateways.stream().filter(Diagnosis::isDown).count();
+            samples.addGauge("cluster_gateways", "Gateways that have reported.", downCount, "state", "down");
+            samples.addGauge(
+                    "cluster_gateways", "Gateways that have reported.", gateways.size() - downCount, "state", "live");
         }
     }
 
@@ -152,14 +167,20 @@ public final class MetadataMonitor implements NodeMonitor {
         addStateCounts(
                 samples,
                 "cluster_recordings",
-                "Open files.",
-                EnumSet.range(RecordingStatus.State.OPENED, RecordingStatus.State.RECOVERING),
+                "Open files and stopped feeds.",
+                EnumSet.range(RecordingStatus.State.OPENED, RecordingStatus.State.NO_SUCCESSOR),
                 Lists.transform(recordings, RecordingStatus::getState));
         long maxAgeMillis = recordings.stream()
                 .mapToLong(RecordingStatus::getFlushAgeMillis)
                 .max()
                 .orElse(0);
         samples.addGauge("cluster_max_flush_age_seconds", "The oldest last flush of an open file.", maxAgeMillis / 1e3);
+        samples.addGauge(
+                "cluster_recording_bytes_per_second",
+                "The sum of the rates of all recordings.",
+                recordings.stream()
+                        .mapToLong(RecordingStatus::getBytesPerSecond)
+                        .sum());
     }
 
     private static <S extends Enum<S>> void addStateCounts(

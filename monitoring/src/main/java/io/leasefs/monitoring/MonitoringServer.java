@@ -48,6 +48,9 @@ public final class MonitoringServer implements AutoCloseable {
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {
+        if (monitor.handleTicketRequest(exchange)) {
+            return;
+        }
         if (!credentials.isMonitoringToken(exchange.getToken())) {
             throw new HttpStatusException(
                     HttpStatus.UNAUTHORIZED_401, "the token is neither the monitoring token nor the root token");

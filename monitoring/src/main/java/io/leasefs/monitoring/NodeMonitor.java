@@ -20,6 +20,11 @@ public interface NodeMonitor {
     /** Throws, with the reason, unless the node takes part in a working cluster. */
     void checkReadiness() throws IOException;
 
+    /** Answers a request that carries its own proof instead of a token, and returns false for any other. */
+    default boolean handleTicketRequest(HttpExchange exchange) throws IOException {
+        return false;
+    }
+
     /** Answers a request for any path but those of the metrics and the health checks. */
     default void handleRequest(HttpExchange exchange) throws IOException {
         throw new HttpStatusException(

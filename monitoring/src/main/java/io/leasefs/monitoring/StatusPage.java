@@ -7,10 +7,14 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Resources;
 import com.google.protobuf.util.JsonFormat;
 import io.leasefs.http.HttpExchange;
+import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.metadata.overview.OverviewCollector;
+import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.wire.ClusterOverview;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Serves the static files of the status page, and the data that its script renders. */
@@ -36,11 +40,17 @@ final class StatusPage {
             + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final OverviewCollector overviewCollector;
+    private final String ticket;
+    private final String contentSecurityPolicy;
     private final Stopwatch dataAge = Stopwatch.createUnstarted();
     private byte[] cachedData = {};
 
-    StatusPage(OverviewCollector overviewCollector) {
+    StatusPage(OverviewCollector overviewCollector, NodeCredentials credentials) {
         this.overviewCollector = overviewCollector;
+        this.ticket = credentials.derivePageTicket();
+        // The script reads the data from another metadata server when its own fails.
+        this.contentSecurityPolicy = CONTENT_SECURITY_POLICY + "; connect-src "
+                + (credentials.getTransportSecurity().hasTls() ? "https:" : "http:");
     }
 
     static boolean hasPath(String path) {
@@ -53,8 +63,21 @@ final class StatusPage {
                 ? getData()
                 : Resources.toByteArray(
                         Resources.getResource(StatusPage.class, path.equals("/") ? "index.html" : path.substring(1)));
-        exchange.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        exchange.setHeader("Content-Security-Policy", contentSecurityPolicy);
         exchange.sendBody(HttpStatus.OK_200, CONTENT_TYPES_BY_PATH.get(path) + "; charset=utf-8", body);
+    }
+
+    /** The path ends with the ticket, so that the page of another server needs no preflight request. */
+    boolean sendDataIfTicketMatches(HttpExchange exchange) throws IOException {
+        byte[] expectedPath = (DATA_PATH + "/" + ticket).getBytes(UTF_8);
+        if (!exchange.getMethod().equals("GET")
+                || !MessageDigest.isEqual(expectedPath, exchange.getPath().getBytes(UTF_8))) {
+            return false;
+        }
+        exchange.setHeader("Access-Control-Allow-Origin", "*");
+        exchange.setHeader("Cache-Control", "no-store");
+        exchange.sendBody(HttpStatus.OK_200, "application/json; charset=utf-8", getData());
+        return true;
     }
 
     /** All viewers share one overview, so that their number does not affect the leader. */
@@ -62,10 +85,14 @@ final class StatusPage {
         if (!dataAge.isRunning() || dataAge.elapsed().compareTo(CACHE_DURATION) > 0) {
             ClusterOverview overview =
                     NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchClusterOverview());
+            var diagnosis = new Diagnosis(overview.getMembersList(), Instant.now());
             cachedData = JsonFormat.printer()
                     .alwaysPrintFieldsWithNoPresence()
                     .omittingInsignificantWhitespace()
-                    .print(overview)
+                    .print(overview.toBuilder()
+                            .addAllFindings(diagnosis.listFindings())
+                            .addAllGateways(diagnosis.listGateways())
+                            .setPageTicket(ticket))
                     .getBytes(UTF_8);
             dataAge.reset().start();
         }

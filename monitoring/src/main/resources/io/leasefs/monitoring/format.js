@@ -51,6 +51,11 @@ export const formatBytes = byteCount => {
   return exponent ? `${(byteCount / 1024 ** exponent).toFixed(1)} ${' KMGTPEZY'[exponent]}iB` : `${byteCount} B`;
 };
 
+/** @type {(bytesPerSecond: number) => string} */
+export const formatRate = bytesPerSecond => bytesPerSecond < 125_000
+  ? `${Math.ceil(bytesPerSecond / 125)} kbit/s`
+  : `${(bytesPerSecond / 125_000).toFixed(1)} Mbit/s`;
+
 /** @type {(millis: number) => string} */
 export const formatAge = millis => {
   const seconds = Math.floor(millis / 1000);

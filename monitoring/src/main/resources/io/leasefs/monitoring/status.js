@@ -1,39 +1,68 @@
 // @ts-check
-import {createElement, formatAge, formatBytes, formatCount, getElement, updateChildren} from './format.js';
+import {createElement, formatAge, formatBytes, formatCount, formatRate, getElement, updateChildren} from './format.js';
 import {Table} from './table.js';
 
 /**
  * The JSON form of the messages in monitoring.proto and status.proto, in which 64-bit integers are strings.
  * @typedef {{kind: string, cause: string, remedy: string}} Alert
- * @typedef {{path: string, state: string, length: string, flushAgeMillis?: string, isLowerBound: boolean}} Recording
+ * @typedef {{path: string, state: string, length: string, flushAgeMillis?: string, isLowerBound: boolean,
+ *   bytesPerSecond?: string, endAgeMillis?: string}} Recording
  * @typedef {{name: string, state: string, decommission: string, failureDomain: string, endpoint?: {address: string},
  *   capacityBytes: string, availableBytes: string, replicaCount: string, failedDisks: string[]}} ChunkServer
  * @typedef {{isViewComplete: boolean, servers: ChunkServer[], missingChunkCount: string,
  *   underReplicatedChunkCount: string, singleReplicaChunkCount: string, recoveringFileCount: string,
  *   stuckRecoveryCount: string}} Storage
  * @typedef {{server: {isLeader: boolean, term: string, appliedIndex: string, reportedServerCount: number,
- *   alerts: Alert[]}, alerts: Alert[], storage?: Storage, trash?: {fileCount: string, byteCount: string,
+ *   monitoringUrl: string}, storage?: Storage, trash?: {fileCount: string, byteCount: string,
  *   evictedEntryCount: string}}} Status
  * @typedef {{address: string, status?: Status, failure?: {message: string}, recordings: Recording[]}} Member
- * @typedef {{clusterId: string, members: Member[]}} Overview
+ * @typedef {{alert: Alert, isCritical: boolean, serverAddress: string}} Finding
+ * @typedef {{name: string, silentMillis: string}} Gateway
+ * @typedef {{clusterId: string, members: Member[], findings: Finding[], gateways: Gateway[], pageTicket: string}} Overview
  * @typedef {import('./table.js').Cell} Cell
  * @typedef {import('./table.js').Tone} Tone
  */
 
 const REFRESH_INTERVAL_MILLIS = 3000;
-const REQUEST_TIMEOUT_MILLIS = 15000;
-const CRITICAL_ALERT_KINDS = ['chunks_missing', 'cluster_full', 'metadata_loss', 'recovery_data_missing'];
+const REQUEST_TIMEOUT_MILLIS = 8000;
+const MAX_GATEWAY_SILENCE_MILLIS = 10000;
 
-/** @type {Record<string, Tone>} */
-const STATE_TONES = {LIVE: 'good', FLUSHING: 'good', OPENED: 'unknown', DEAD: 'critical'};
+/** @type {Record<string, [Tone, string]>} The tone of each state, and its meaning unless all is well. */
+const STATES = {
+  FLUSHING: ['good', ''],
+  OPENED: ['unknown', 'Not flushed yet, like a file that is opened ahead of a roll-over.'],
+  STALLED: ['warning', 'Open, and not flushed for more than 10 s.'],
+  RECOVERING: ['unknown', 'Its lease has ended, and the cluster is closing it.'],
+  NEVER_STARTED: ['warning', 'Its recorder has sent no data for more than 10 s.'],
+  ENDED_ABNORMALLY: ['warning', 'Its writer or source failed, and no file continues the feed.'],
+  NO_SUCCESSOR: ['warning', 'The last file of a feed that rolls over. No other has been opened.'],
+  LIVE: ['good', ''],
+  REPORTING: ['unknown', 'Connected, and still listing its replicas to the leader.'],
+  SILENT: ['warning', 'Does not report. Its replicas are not replaced yet.'],
+  DEAD: ['warning', 'Declared dead. Its replicas are replaced.'],
+  DRAINING: ['unknown', 'Decommissioned. Its replicas are being moved.'],
+  DRAINED: ['unknown', 'Decommissioned and empty. It can be removed.'],
+  DOWN: ['warning', 'Has sent no heartbeat for more than 10 s.'],
+  LEADER: ['good', ''],
+  FOLLOWER: ['good', ''],
+  UNREACHABLE: ['warning', 'Does not answer the server that provides this data.'],
+};
+
+/** @type {Map<string, string>} Where each metadata server that has ever answered provides the data. */
+const dataUrlsByAddress = new Map();
+
+// fetch refuses a relative URL if the page's own URL contains credentials.
+const OWN_DATA_URL = new URL('status.json', location.origin + location.pathname).href;
+let lastDataUrl = OWN_DATA_URL;
 
 /** @type {(textTitles: string[], numberTitles: string[]) => import('./table.js').Column[]} */
 const createColumns = (textTitles, numberTitles) =>
   [...textTitles.map(title => ({title})), ...numberTitles.map(title => ({title, isNumber: true}))];
 
-const recordingTable = new Table('#recordings', createColumns(['Path', 'State'], ['Length', 'Last flush']));
+const recordingTable = new Table('#recordings', createColumns(['Path', 'State'], ['Rate', 'Length', 'Last activity']));
 const chunkServerTable = new Table('#chunk-servers',
   createColumns(['Name', 'State', 'Address', 'Failure domain'], ['Failed disks', 'Replicas', 'Available', 'Capacity']));
+const gatewayTable = new Table('#gateways', createColumns(['Name', 'State'], ['Last heartbeat']));
 const memberTable = new Table('#metadata-servers',
   createColumns(['Address', 'State'], ['Term', 'Applied index', 'Full reports']));
 
@@ -43,17 +72,27 @@ const createCountCell = count => ({text: count === undefined ? '–' : formatCou
 /** @type {(byteCount: string, prefix?: string) => Cell} */
 const createBytesCell = (byteCount, prefix = '') => ({text: prefix + formatBytes(+byteCount), value: +byteCount});
 
+/** @type {(millis: string, prefix?: string) => Cell} */
+const createAgeCell = (millis, prefix = '') => ({text: `${prefix}${formatAge(+millis)} ago`, value: +millis});
+
 /** @type {(state: string) => Cell} */
-const createStateCell = state => ({text: state.toLowerCase(), tone: STATE_TONES[state] ?? 'warning'});
+const createStateCell = state => {
+  const [tone, meaning] = STATES[state] ?? ['warning', ''];
+  return {text: state.toLowerCase().replaceAll('_', ' '), tone, meaning};
+};
 
 /** @type {(recording: Recording) => Cell[]} */
-const describeRecording = ({path, state, length, flushAgeMillis, isLowerBound}) => {
+const describeRecording = ({path, state, length, flushAgeMillis, isLowerBound, bytesPerSecond, endAgeMillis}) => {
   const prefix = isLowerBound ? '≥ ' : '';
-  const age = flushAgeMillis === undefined
-    ? {text: 'none', value: -1}
-    : {text: `${prefix}${formatAge(+flushAgeMillis)} ago`, value: +flushAgeMillis};
-  return [{text: path}, createStateCell(state), createBytesCell(length, prefix), age];
+  const ageMillis = flushAgeMillis ?? endAgeMillis;
+  const age = ageMillis === undefined ? {text: 'none', value: -1} : createAgeCell(ageMillis, prefix);
+  const rate = {text: bytesPerSecond === undefined ? '–' : formatRate(+bytesPerSecond), value: Number(bytesPerSecond ?? -1)};
+  return [{text: path}, createStateCell(state), rate, createBytesCell(length, prefix), age];
 };
+
+/** @type {(gateway: Gateway) => Cell[]} */
+const describeGateway = ({name, silentMillis}) =>
+  [{text: name}, createStateCell(+silentMillis > MAX_GATEWAY_SILENCE_MILLIS ? 'DOWN' : 'LIVE'), createAgeCell(silentMillis)];
 
 /** @type {(server: ChunkServer) => Cell[]} */
 const describeChunkServer = server => [
@@ -70,7 +109,7 @@ const describeChunkServer = server => [
 /** @type {(member: Member, isLeader: boolean) => Cell[]} */
 const describeMember = ({address, status}, isLeader) => [
   {text: address},
-  status ? {text: isLeader ? 'leader' : 'follower', tone: 'good'} : {text: 'unreachable', tone: 'warning'},
+  createStateCell(status ? (isLeader ? 'LEADER' : 'FOLLOWER') : 'UNREACHABLE'),
   createCountCell(status?.server.term),
   createCountCell(status?.server.appliedIndex),
   createCountCell(status?.server.reportedServerCount),
@@ -95,8 +134,7 @@ function showStorage(storage) {
   const availableBytes = liveServers.reduce((sum, server) => sum + +server.availableBytes, 0);
   const meter = /** @type {HTMLMeterElement} */ (getElement('meter'));
   meter.value = 1 - availableBytes / Math.max(capacityBytes, 1);
-  showCard('capacity', `${formatBytes(availableBytes)} free`, `of ${formatBytes(capacityBytes)}`,
-    meter.value > meter.low ? 'warning' : '');
+  showCard('capacity', `${formatBytes(availableBytes)} free`, `of ${formatBytes(capacityBytes)}`);
 
   showChunks(storage, expectedCount - liveServers.length);
   showCard('recoveries', formatCount(storage.stuckRecoveryCount),
@@ -121,35 +159,43 @@ function showChunks(storage, absentServerCount) {
     isCritical ? 'critical' : lesserTone);
 }
 
-/** @type {(member: Member) => Alert[]} */
-const listMemberAlerts = ({address, status, failure}) =>
-  (status?.server.alerts ?? [{kind: 'metadata_server_unreachable', cause: failure?.message, remedy: ''}])
-    .map(alert => ({...alert, cause: `${address}: ${alert.cause}`}));
-
-/** @param {Alert[]} alerts */
-function showAlerts(alerts) {
-  /** @type {(alert: Alert) => boolean} */
-  const isCritical = alert => CRITICAL_ALERT_KINDS.includes(alert.kind);
-  alerts.sort((left, right) => +isCritical(right) - +isCritical(left));
-  updateChildren(getElement('#alerts'), alerts.map(alert => {
-    const element = createElement('div', '', `alert ${isCritical(alert) ? 'critical' : 'warning'}`);
-    element.append(createElement('strong', alert.kind), createElement('p', alert.cause), createElement('p', alert.remedy));
+/** @param {Finding[]} findings */
+function showFindings(findings) {
+  updateChildren(getElement('#alerts'), findings.map(({alert, isCritical, serverAddress}) => {
+    const element = createElement('div', '', `alert ${isCritical ? 'critical' : 'warning'}`);
+    element.append(
+      createElement('strong', `${isCritical ? 'Critical' : 'Warning'}: ${alert.kind}`),
+      createElement('span', serverAddress && ` from ${serverAddress}`, 'summary'),
+      createElement('p', alert.cause),
+      createElement('p', alert.remedy));
     return element;
   }));
+  // Only a finding sets the condition, so it always has a cause and a remedy on the page.
+  const kinds = [...new Set(findings.map(finding => finding.alert.kind))].join(', ');
+  if (findings.some(finding => finding.isCritical)) {
+    showCondition('Critical', 'critical', kinds);
+  } else if (findings.length) {
+    showCondition('Warning', 'warning', kinds);
+  } else {
+    showCondition('Healthy', 'good', 'no alert');
+  }
 }
 
-/** @type {(text: string, tone: Tone) => void} */
-const showCondition = (text, tone) => {
+/** @type {(text: string, tone: Tone, reason: string) => void} */
+const showCondition = (text, tone, reason) => {
   Object.assign(getElement('#condition'), {textContent: text, className: `badge ${tone}`});
+  getElement('#condition-reason').textContent = reason;
   document.title = `${text} · LeaseFS`;
 };
 
+/** @type {(members: Member[]) => Member | undefined} Of two that claim to lead, the one with the lower term is deposed. */
+const findLeader = members => members.filter(member => member.status?.server.isLeader)
+  .sort((left, right) => Number(left.status?.server.term) - Number(right.status?.server.term)).at(-1);
+
 /** @param {Overview} overview */
-function showOverview({clusterId, members}) {
-  // Of two servers that claim to lead, the one with the lower term is deposed.
-  const leader = members.filter(member => member.status?.server.isLeader)
-    .sort((left, right) => Number(left.status?.server.term) - Number(right.status?.server.term)).at(-1);
-  const {server, storage, trash, alerts = []} = leader?.status ?? {};
+function showOverview({clusterId, members, findings, gateways}) {
+  const leader = findLeader(members);
+  const {server, storage, trash} = leader?.status ?? {};
   getElement('#cluster-id').textContent = clusterId;
   getElement('meter').hidden = !storage;
   if (leader && server && storage && trash) {
@@ -161,39 +207,71 @@ function showOverview({clusterId, members}) {
     document.querySelectorAll('.cards section').forEach(card => showCard(card.id, 'Unknown', '', 'unknown'));
     showCard('leader', 'None', 'no server that answers leads', 'critical');
   }
-  showAlerts([...alerts, ...members.flatMap(listMemberAlerts)]);
+  showFindings(findings);
 
-  const recordingRows = leader?.recordings.map(describeRecording) ?? [];
-  const serverRows = storage?.servers.map(describeChunkServer) ?? [];
   getElement('#recordings').hidden = getElement('#chunk-servers').hidden = !leader;
-  recordingTable.setRows(recordingRows);
-  chunkServerTable.setRows(serverRows);
+  getElement('#gateways').hidden = !gateways.length;
+  recordingTable.setRows(leader?.recordings.map(describeRecording) ?? []);
+  chunkServerTable.setRows(storage?.servers.map(describeChunkServer) ?? []);
+  gatewayTable.setRows(gateways.map(describeGateway));
   memberTable.setRows(members.map(member => describeMember(member, member === leader)));
+}
 
-  if (document.querySelector('.cards .critical, #alerts .critical')) {
-    showCondition('Critical', 'critical');
-  } else if (document.querySelector('.cards .warning, #alerts .warning')
-    || [recordingRows, serverRows].flat(2).some(cell => cell.tone === 'warning' || cell.tone === 'critical')) {
-    showCondition('Warning', 'warning');
-  } else {
-    showCondition('Healthy', 'good');
+/** @type {(url: string) => Promise<Overview>} */
+async function fetchOverview(url) {
+  const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+  if (!response.ok) {
+    throw new Error(`status ${response.status}: ${(await response.text()).trim()}`);
   }
+  /** @type {Overview} */
+  const overview = await response.json();
+  for (const {address, status} of overview.members) {
+    if (status?.server.monitoringUrl) {
+      dataUrlsByAddress.set(address, `${status.server.monitoringUrl}/status.json/${overview.pageTicket}`);
+    }
+  }
+  return overview;
+}
+
+/**
+ * Asks the server that answered last. If that fails or sees no leader, as in a minority of a partition, asks all others.
+ * @returns {Promise<Overview>}
+ */
+async function fetchBestOverview() {
+  /** @type {(urls: string[]) => Promise<{url: string, overview: Overview}[]>} */
+  const fetchAll = async urls => (await Promise.allSettled(urls.map(async url => {
+    try {
+      return {url, overview: await fetchOverview(url)};
+    } catch (error) {
+      firstError ??= error;
+      throw error;
+    }
+  }))).flatMap(result => result.status === 'fulfilled' ? [result.value] : []);
+
+  /** @type {unknown} */
+  let firstError;
+  const answers = await fetchAll([lastDataUrl]);
+  if (!answers.some(({overview}) => findLeader(overview.members))) {
+    answers.push(...await fetchAll([OWN_DATA_URL, ...dataUrlsByAddress.values()].filter(url => url !== lastDataUrl)));
+  }
+  const answer = answers.find(({overview}) => findLeader(overview.members)) ?? answers[0];
+  if (!answer) {
+    throw firstError;
+  }
+  lastDataUrl = answer.url;
+  return answer.overview;
 }
 
 async function refreshPage() {
   let errorMessage = '';
   try {
-    // fetch refuses a relative URL if the page's own URL contains credentials.
-    const url = new URL('status.json', location.origin + location.pathname);
-    const response = await fetch(url, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
-    if (!response.ok) {
-      throw new Error(`status ${response.status}: ${(await response.text()).trim()}`);
-    }
-    showOverview(await response.json());
-    getElement('#update-time').textContent = `Updated ${new Date().toLocaleTimeString()}`;
+    const overview = await fetchBestOverview();
+    showOverview(overview);
+    getElement('#update-time').textContent = `Updated ${new Date().toLocaleTimeString()} from ${overview.members[0].address}`;
   } catch (error) {
-    errorMessage = `The data below is outdated (${error}). Every other metadata server serves this page too.`;
-    showCondition('Disconnected', 'critical');
+    errorMessage = `No metadata server answers this browser (${error}), so the data below is outdated. `
+      + 'Start the metadata servers, or check the network. `leasefs admin status` shows whether they answer a client.';
+    showCondition('Disconnected', 'critical', 'no metadata server answers');
   }
   Object.assign(getElement('#error'), {textContent: errorMessage, hidden: !errorMessage});
   getElement('main').classList.toggle('stale', errorMessage !== '');

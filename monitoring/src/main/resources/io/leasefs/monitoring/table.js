@@ -6,7 +6,7 @@ const COLLATOR = new Intl.Collator('en', {numeric: true});
 
 /**
  * @typedef {'good' | 'warning' | 'critical' | 'unknown' | ''} Tone
- * @typedef {{text: string, value?: number, tone?: Tone}} Cell A cell with a value is sorted by it.
+ * @typedef {{text: string, value?: number, tone?: Tone, meaning?: string}} Cell A cell with a value is sorted by it.
  * @typedef {{title: string, isNumber?: boolean}} Column
  */
 
@@ -46,13 +46,17 @@ export class Table {
     this.#getPart('.next').onclick = () => this.#showPage(this.#pageIndex + 1);
   }
 
-  /** @param {Cell[][]} rows Each starts with a name and a state. The summary counts the states. */
+  /** @param {Cell[][]} rows Each starts with a name and a state. The summary counts the states, and the legend explains them. */
   setRows(rows) {
     this.#rows = rows;
     this.#getPart('.summary').textContent = [...Map.groupBy(rows, row => row[1].text)]
       .sort(([, left], [, right]) => right.length - left.length)
       .map(([state, group]) => `${formatCount(group.length)} ${state}`)
       .join(' · ');
+    const states = new Map(rows.map(row => [row[1].text, row[1]]));
+    updateChildren(this.#getPart('.legend'), [...states.values()].filter(cell => cell.meaning)
+      .sort((left, right) => COLLATOR.compare(left.text, right.text))
+      .flatMap(cell => [createElement('dt', cell.text, cell.tone), createElement('dd', cell.meaning)]));
     this.#sortRows();
     this.#showPage(this.#pageIndex);
   }

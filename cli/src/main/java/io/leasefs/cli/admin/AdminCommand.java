@@ -22,6 +22,8 @@ import picocli.CommandLine.Parameters;
             RestoreCommand.class,
             AdminCommand.ResumeExpiryCommand.class,
             RebalanceCommand.class,
+            DismissFeedsCommand.class,
+            ForgetGatewayCommand.class,
             MaintenanceCommand.class,
             AdminCommand.DecommissionCommand.class,
             AdminCommand.RecommissionCommand.class,

@@ -2,14 +2,17 @@ package io.leasefs.cli.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
-import io.leasefs.cli.admin.GroupStatus.ServerAlert;
 import io.leasefs.cli.common.ByteCounts;
 import io.leasefs.cli.common.StandardOutput;
+import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Finding;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.NodeStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +34,8 @@ final class AdminStatusCommand extends ConnectedCommand {
     void runWithConnection(AdminConnection connection) throws IOException {
         GroupStatus group = connection.fetchGroupStatus();
         if (group.getStatuses().isEmpty()) {
-            throw new IOException("no metadata server answered" + group.describeProblems());
+            throw new IOException("no metadata server answered, so no file can be opened or closed; start a majority of"
+                    + " them, or check the network and metadata.addresses" + group.describeProblems());
         }
         if (isJson) {
             stdout.printJson(json -> writeFields(json, group));
@@ -53,15 +57,39 @@ final class AdminStatusCommand extends ConnectedCommand {
         for (String note : group.listNotes()) {
             stdout.printLine("%nNote: %s", note);
         }
-        stdout.printLine("%nAlerts: %d", group.getAlerts().size());
-        for (ServerAlert entry : group.getAlerts()) {
+        Diagnosis diagnosis = group.createDiagnosis();
+        printGateways(diagnosis.listGateways());
+        List<Finding> findings = diagnosis.listFindings();
+        stdout.printLine("%nCondition: %s%nAlerts: %d", describeCondition(findings), findings.size());
+        for (Finding finding : findings) {
             stdout.printLine(
-                    "  %s (from %s)%n    cause:  %s%n    remedy: %s",
-                    entry.alert().getKind(),
-                    entry.address(),
-                    entry.alert().getCause(),
-                    entry.alert().getRemedy());
+                    "  %s (%s%s)%n    cause:  %s%n    remedy: %s",
+                    finding.getAlert().getKind(),
+                    describeCondition(List.of(finding)),
+                    finding.getServerAddress().isEmpty() ? "" : ", from " + finding.getServerAddress(),
+                    finding.getAlert().getCause(),
+                    finding.getAlert().getRemedy());
         }
+    }
+
+    private void printGateways(List<NodeStatus> gateways) throws IOException {
+        if (!gateways.isEmpty()) {
+            var rows = new ArrayList<>(List.of(List.of("GATEWAY", "STATE")));
+            gateways.forEach(gateway -> rows.add(List.of(gateway.getName(), describeState(gateway))));
+            stdout.printLine("");
+            stdout.printTable(rows);
+        }
+    }
+
+    private static String describeState(NodeStatus gateway) {
+        return Diagnosis.isDown(gateway) ? "down" : "live";
+    }
+
+    private static String describeCondition(List<Finding> findings) {
+        if (findings.isEmpty()) {
+            return "healthy";
+        }
+        return findings.stream().anyMatch(Finding::getIsCritical) ? "critical" : "warning";
     }
 
     private void printMetadataServers(GroupStatus group) throws IOException {
@@ -128,13 +156,25 @@ final class AdminStatusCommand extends ConnectedCommand {
             json.writeString(note);
         }
         json.writeEndArray();
-        json.writeArrayFieldStart("alerts");
-        for (ServerAlert entry : group.getAlerts()) {
+        Diagnosis diagnosis = group.createDiagnosis();
+        json.writeArrayFieldStart("gateways");
+        for (NodeStatus gateway : diagnosis.listGateways()) {
             json.writeStartObject();
-            json.writeStringField("server", entry.address());
-            json.writeStringField("kind", entry.alert().getKind());
-            json.writeStringField("cause", entry.alert().getCause());
-            json.writeStringField("remedy", entry.alert().getRemedy());
+            StandardOutput.writeFields(
+                    json, ImmutableMap.of("name", gateway.getName(), "state", describeState(gateway)));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        List<Finding> findings = diagnosis.listFindings();
+        json.writeStringField("condition", describeCondition(findings));
+        json.writeArrayFieldStart("alerts");
+        for (Finding finding : findings) {
+            json.writeStartObject();
+            json.writeStringField("server", Strings.emptyToNull(finding.getServerAddress()));
+            json.writeStringField("kind", finding.getAlert().getKind());
+            json.writeStringField("severity", describeCondition(List.of(finding)));
+            json.writeStringField("cause", finding.getAlert().getCause());
+            json.writeStringField("remedy", finding.getAlert().getRemedy());
             json.writeEndObject();
         }
         json.writeEndArray();

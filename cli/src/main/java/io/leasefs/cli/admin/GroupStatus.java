@@ -3,11 +3,14 @@ package io.leasefs.cli.admin;
 import static java.util.stream.Collectors.joining;
 
 import io.leasefs.metadata.config.MetadataNodeConfig;
+import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.MetadataResponse;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,21 @@ public record GroupStatus(Map<String, MetadataResponse> responsesByAddress) {
                         .map(alert -> new ServerAlert(status.getServer().getAddress(), alert)))
                 .distinct()
                 .toList();
+    }
+
+    /** Judges the answers as the status page does. */
+    public Diagnosis createDiagnosis() {
+        List<MemberOverview> members = responsesByAddress.entrySet().stream()
+                .map(entry -> {
+                    MemberOverview.Builder member = MemberOverview.newBuilder().setAddress(entry.getKey());
+                    MetadataResponse response = entry.getValue();
+                    return (response.hasFailure()
+                                    ? member.setFailure(response.getFailure())
+                                    : member.setStatus(response.getClusterStatus()))
+                            .build();
+                })
+                .toList();
+        return new Diagnosis(members, Instant.now());
     }
 
     /** Returns the lasting properties of the deployment that an operator must know. Unlike alerts they need no action. */

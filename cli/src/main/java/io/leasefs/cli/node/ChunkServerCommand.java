@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.monitoring.ChunkServerMonitor;
+import io.leasefs.monitoring.HeartbeatSender;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
@@ -32,7 +33,13 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         }
         ChunkServerNode node = ChunkServerNode.start(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
-        return startMonitoring(node, monitoringAddress, listener.credentials(), new ChunkServerMonitor(node));
+        AutoCloseable heartbeats = HeartbeatSender.startForChunkServer(
+                config.clusterId(), config.metadataAddresses(), listener.credentials(), config.name());
+        return startMonitoring(
+                combineResources(node, heartbeats),
+                monitoringAddress,
+                listener.credentials(),
+                new ChunkServerMonitor(node));
     }
 
     private static PropertiesFile loadProperties(Path configFile) throws IOException {

@@ -4,6 +4,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.GatewayConfig;
 import io.leasefs.gateway.GatewayNode;
 import io.leasefs.monitoring.GatewayMonitor;
+import io.leasefs.monitoring.HeartbeatSender;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import java.io.IOException;
@@ -28,6 +29,12 @@ public final class GatewayCommand extends NodeCommand {
         Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         GatewayNode node = GatewayNode.start(config);
         drainAction = node::drainUploads;
-        return startMonitoring(node, monitoringAddress, config.credentials(), new GatewayMonitor(node));
+        AutoCloseable heartbeats = HeartbeatSender.startForGateway(
+                config.client().clusterId(),
+                config.client().metadataAddresses(),
+                config.credentials(),
+                config.address());
+        return startMonitoring(
+                combineResources(node, heartbeats), monitoringAddress, config.credentials(), new GatewayMonitor(node));
     }
 }

@@ -29,7 +29,9 @@ public final class MetadataServerCommand extends StorageNodeCommand {
             MetadataNode.formatStorage(config);
         }
         MetadataNode node = MetadataNode.start(config, listener);
+        node.describeEndpoints(listener.credentials(), config.address(), monitoringAddress);
         ClassPreloader.startPreloading(MetadataNode.class);
-        return startMonitoring(node, monitoringAddress, listener.credentials(), new MetadataMonitor(node));
+        return startMonitoring(
+                node, monitoringAddress, listener.credentials(), new MetadataMonitor(node, listener.credentials()));
     }
 }

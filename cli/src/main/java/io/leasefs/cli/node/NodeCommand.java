@@ -51,6 +51,15 @@ public abstract class NodeCommand extends Subcommand {
         };
     }
 
+    /** Returns what closes {@code second}, and then {@code first}. */
+    static AutoCloseable combineResources(AutoCloseable first, AutoCloseable second) {
+        return () -> {
+            try (first) {
+                second.close();
+            }
+        };
+    }
+
     private static void exitWithOwnerProcess() {
         String ownerPid = System.getenv(OWNER_PID_VARIABLE);
         if (ownerPid != null) {

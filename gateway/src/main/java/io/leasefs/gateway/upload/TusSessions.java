@@ -69,7 +69,9 @@ final class TusSessions {
         uploadLength.ifPresent(request::setUploadLength);
         LeaseFsOutputStream output =
                 sharedClient.withToken(token).getUploadClient().createFile(request.build());
-        return new TusSession(new UploadWriter(output, uploadLength.isEmpty(), flushSchedule), uploadLength);
+        return new TusSession(
+                new UploadWriter(sharedClient.withToken(token), path, output, uploadLength.isEmpty(), flushSchedule),
+                uploadLength);
     }
 
     /** Removes the idle session of an upload, and returns it if it can continue at {@code offset}. */
@@ -121,7 +123,10 @@ final class TusSessions {
         uploadLength.ifPresent(request::setUploadLength);
         LeaseFsOutputStream output =
                 sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build());
-        return new TusSession(new UploadWriter(output, key.isLive(), flushSchedule), uploadLength);
+        return new TusSession(
+                new UploadWriter(
+                        sharedClient.withToken(key.token()), key.id().getPath(), output, key.isLive(), flushSchedule),
+                uploadLength);
     }
 
     private UploadStatus fetchStatus(Key key, boolean isStatusOnly) throws IOException {

@@ -78,7 +78,11 @@ public final class UploadHandler {
 
     private UploadWriter createWriter(LeaseFsClient client, CreateFile.Builder request) throws IOException {
         return new UploadWriter(
-                client.getUploadClient().createFile(request.build()), !request.getPublishOnClose(), flushSchedule);
+                client,
+                request.getPath(),
+                client.getUploadClient().createFile(request.build()),
+                !request.getPublishOnClose(),
+                flushSchedule);
     }
 
     private static long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {

@@ -1,5 +1,7 @@
 package io.leasefs.gateway.upload;
 
+import io.leasefs.client.FeedMembership;
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.recording.RecordingWriter;
 import io.leasefs.client.runtime.Failures;
@@ -31,6 +33,7 @@ final class UploadWriter {
 
     private final LeaseFsOutputStream output;
     private final FlushSchedule schedule;
+    private final FeedMembership feed;
 
     /** Null for an unpublished file. */
     private final @Nullable RecordingWriter recording;
@@ -39,7 +42,9 @@ final class UploadWriter {
     private volatile CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(0L);
     private long receivedLength;
 
-    UploadWriter(LeaseFsOutputStream output, boolean isVisible, FlushSchedule schedule) {
+    UploadWriter(
+            LeaseFsClient client, String path, LeaseFsOutputStream output, boolean isVisible, FlushSchedule schedule) {
+        this.feed = new FeedMembership(client, path, output.getFileId());
         this.output = output;
         this.schedule = schedule;
         this.recording = isVisible ? new RecordingWriter(output, this::watchFlush) : null;
@@ -122,6 +127,7 @@ final class UploadWriter {
             suspendFile();
             return;
         }
+        feed.markInterrupted();
         try {
             recording.closeAtBoundary();
         } catch (IOException _) {
@@ -135,6 +141,8 @@ final class UploadWriter {
 
     private synchronized void startFlush() {
         if (recording != null) {
+            // An upload that ends before its first flush is a file rather than a feed.
+            feed.joinFeed();
             recording.startFlush();
         } else if (output.getPosition() > output.getFlushedLength()) {
             watchFlush(output.flushAsync());

@@ -227,6 +227,11 @@ final class FeedEditor implements StateListener {
     }
 
     private int dismissFeeds(FilePath path) throws LeaseFsException {
+        FeedRecord feedOfFile = findFeedOfFile(path);
+        if (feedOfFile != null && FeedTable.hasStopped(feedOfFile)) {
+            feeds.removeFeed(feedOfFile.getName());
+            return 1;
+        }
         int dismissedCount = 0;
         for (FeedRecord feed : feeds.listFeedsWithPrefix(path.toString())) {
             if (FeedTable.hasStopped(feed) && FilePath.parse(feed.getName()).startsWith(path)) {
@@ -235,6 +240,14 @@ final class FeedEditor implements StateListener {
             }
         }
         return dismissedCount;
+    }
+
+    private @Nullable FeedRecord findFeedOfFile(FilePath path) {
+        try {
+            return feeds.findFeed(namespace.resolvePath(path).id());
+        } catch (LeaseFsException _) {
+            return null;
+        }
     }
 
     private boolean hasWriter(FeedRecord feed) {

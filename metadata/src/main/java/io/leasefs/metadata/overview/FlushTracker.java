@@ -3,80 +3,92 @@ package io.leasefs.metadata.overview;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.StateListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.CommittedFlushes;
-import io.leasefs.protocol.wire.CreateFile;
-import io.leasefs.protocol.wire.RecordingStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The last flush of each open file, as heartbeats report it during one term. It is displayed, and decides nothing. */
-public final class FlushTracker {
-    private static final long STALL_THRESHOLD_MILLIS = 10_000;
+/**
+ * The flushes of each open file, as heartbeats report them. Every member keeps them, so a new leader knows how long a file
+ * has stalled. They are displayed, and decide nothing.
+ */
+public final class FlushTracker implements StateListener {
+    /** A rate covers between one and two of these. */
+    private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private record Flush(long nanoTime, long flushPoint, boolean isLowerBound) {}
+    record Flush(long nanoTime, long flushPoint) {}
 
-    private final Long2ObjectOpenHashMap<Flush> flushesByFileId = new Long2ObjectOpenHashMap<>();
+    /** The last flush, and two earlier ones for the rate. */
+    record History(Flush last, Flush windowStart, Flush previousWindowStart) {
+        History addFlush(Flush flush) {
+            return flush.nanoTime - windowStart.nanoTime < RATE_WINDOW_NANOS
+                    ? new History(flush, windowStart, previousWindowStart)
+                    : new History(flush, flush, windowStart);
+        }
+
+        /** Returns whether the file was open before this server started, and has not flushed since. */
+        boolean isLowerBound() {
+            return last.flushPoint < 0;
+        }
+
+        /** Returns -1 before the second flush. */
+        long computeBytesPerSecond() {
+            long nanos = last.nanoTime - previousWindowStart.nanoTime;
+            return nanos <= 0 ? -1 : Math.round((last.flushPoint - previousWindowStart.flushPoint) * 1e9 / nanos);
+        }
+    }
+
+    private final Long2ObjectOpenHashMap<History> historiesByFileId = new Long2ObjectOpenHashMap<>();
     private final EventLoop loop;
     private final Namespace namespace;
+    private final long startTimeMillis;
+    private final History unknownHistory;
 
+    /** Registers itself as a listener of {@code state}. */
     public FlushTracker(EventLoop loop, MetadataState state) {
         this.loop = loop;
         this.namespace = state.getNamespace();
-        var unknownFlush = new Flush(loop.getNanoTime(), 0, true);
+        startTimeMillis = loop.getWallClockMillis();
+        var unknownFlush = new Flush(loop.getNanoTime(), -1);
+        unknownHistory = new History(unknownFlush, unknownFlush, unknownFlush);
         for (long fileId : state.getOpenFiles().listAllFileIds()) {
-            flushesByFileId.put(fileId, unknownFlush);
+            historiesByFileId.put(fileId, unknownHistory);
         }
+        state.addListener(this);
     }
 
     public void recordFlushes(CommittedFlushes flushes) {
         long nanoTime = loop.getNanoTime();
         for (int index = 0; index < Math.min(flushes.getFileIdsCount(), flushes.getFlushPointsCount()); index++) {
-            FileInode file = namespace.findFile(flushes.getFileIds(index));
-            if (file == null || !file.isOpen()) {
-                continue;
-            }
-            // After a chunk switch, the heartbeats of two heads arrive in any order.
-            Flush previous = flushesByFileId.get(file.id());
-            if (previous == null || flushes.getFlushPoints(index) > previous.flushPoint()) {
-                flushesByFileId.put(file.id(), new Flush(nanoTime, flushes.getFlushPoints(index), false));
+            long fileId = flushes.getFileIds(index);
+            var flush = new Flush(nanoTime, flushes.getFlushPoints(index));
+            History history = historiesByFileId.get(fileId);
+            if (history != null && !history.isLowerBound()) {
+                // After a chunk switch, the heartbeats of two heads arrive in any order.
+                if (flush.flushPoint > history.last.flushPoint) {
+                    historiesByFileId.put(fileId, history.addFlush(flush));
+                }
+            } else if (namespace.findInode(fileId) instanceof FileInode file && file.isOpen()) {
+                historiesByFileId.put(fileId, new History(flush, flush, flush));
             }
         }
     }
 
-    public void onFileChanged(long fileId, @Nullable FileInode after) {
-        if (after == null || !after.isOpen()) {
-            flushesByFileId.remove(fileId);
+    @Override
+    public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+        if (before != null && (after == null || !after.isOpen())) {
+            historiesByFileId.remove(before.id());
+        } else if (before == null && after != null && after.modificationTimeMillis() < startTimeMillis) {
+            // The log is being replayed.
+            historiesByFileId.put(after.id(), unknownHistory);
         }
     }
 
-    /** Returns null unless the file is open. */
+    /** Returns null if the file has not flushed since it was opened. */
     @Nullable
-    RecordingStatus describeRecording(long fileId) {
-        FileInode file = namespace.findFile(fileId);
-        if (file == null || file.lease() == null) {
-            return null;
-        }
-        CreateFile publication = file.lease().publication();
-        RecordingStatus.Builder recording = RecordingStatus.newBuilder()
-                .setPath(publication == null ? namespace.describeInode(file) : publication.getPath())
-                .setLength(file.flushPoint());
-        Flush flush = flushesByFileId.get(fileId);
-        if (flush != null) {
-            long ageMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - flush.nanoTime());
-            recording
-                    .setState(
-                            ageMillis > STALL_THRESHOLD_MILLIS
-                                    ? RecordingStatus.State.STALLED
-                                    : RecordingStatus.State.FLUSHING)
-                    .setLength(Math.max(file.flushPoint(), flush.flushPoint()))
-                    .setFlushAgeMillis(ageMillis)
-                    .setIsLowerBound(flush.isLowerBound());
-        }
-        if (file.isRecovering()) {
-            recording.setState(RecordingStatus.State.RECOVERING);
-        }
-        return recording.build();
+    History findHistory(long fileId) {
+        return historiesByFileId.get(fileId);
     }
 }

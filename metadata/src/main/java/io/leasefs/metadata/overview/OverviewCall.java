@@ -6,6 +6,7 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.Protocol;
+import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -18,7 +19,12 @@ import java.util.concurrent.CompletableFuture;
 /** Reads the overview of another metadata server, over its own connection. Confined to the loop. */
 final class OverviewCall implements ConnectionListener<OverviewPage> {
     static final Protocol<Empty, OverviewPage> PROTOCOL = new Protocol<>(
-            "overview", Protocol.Plane.CONTROL, Empty.getDefaultInstance(), OverviewPage.getDefaultInstance(), false);
+            "overview",
+            Protocol.Plane.CONTROL,
+            Empty.getDefaultInstance(),
+            OverviewPage.getDefaultInstance(),
+            false,
+            NodeRole.METADATA_SERVER);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 

@@ -1,7 +1,6 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.wire.CommittedFlushes;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.LeaderTerm;
@@ -32,8 +31,6 @@ public interface ReportListener {
     default void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {}
 
     default void onLeaseActive(LeaseId lease) {}
-
-    default void onFlushesCommitted(CommittedFlushes flushes) {}
 
     default void onFenceResults(ReportStream stream, FenceResults results) {}
 

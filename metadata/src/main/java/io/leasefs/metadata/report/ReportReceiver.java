@@ -10,6 +10,7 @@ import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.CommittedFlushes;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.Membership;
@@ -20,6 +21,7 @@ import io.leasefs.protocol.wire.ServerHello;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +63,7 @@ public final class ReportReceiver {
 
     private final SlicePuller slicePuller = new SlicePuller();
     private ReportListener listener = ReportListener.FOLLOWER;
+    private Consumer<CommittedFlushes> flushObserver = _ -> {};
     private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
     private long nowNanos;
     private boolean isClosed;
@@ -79,6 +82,11 @@ public final class ReportReceiver {
 
     public void setMembershipSource(Supplier<Membership> source) {
         membershipSource = source;
+    }
+
+    /** Unlike the listener, {@code observer} does not change with the leadership. */
+    public void observeFlushes(Consumer<CommittedFlushes> observer) {
+        flushObserver = observer;
     }
 
     /** Sets the listener, and tells it of the open streams and of the positions that they wait for. */
@@ -188,7 +196,7 @@ public final class ReportReceiver {
         if (message.hasHeartbeat()) {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
-            listener.onFlushesCommitted(message.getHeartbeat().getFlushes());
+            flushObserver.accept(message.getHeartbeat().getFlushes());
             listener.onHeartbeat(stream);
             if (stream.isWritable()) {
                 stream.answerHeartbeat(membershipSource.get());

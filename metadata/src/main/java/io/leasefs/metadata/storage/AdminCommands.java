@@ -91,6 +91,7 @@ final class AdminCommands {
                         TRANSFER_LEADERSHIP_ADDRESS,
                         SET_MEMBERS,
                         OVERRIDE_VOTE_GATE,
+                        FORGET_GATEWAY_NAME,
                         COMMAND_NOT_SET ->
                     throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
             }

@@ -6,7 +6,6 @@ import io.leasefs.metadata.liveness.PositionAnnouncer;
 import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
-import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.repair.RepairManager;
@@ -22,7 +21,6 @@ import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
-import io.leasefs.protocol.wire.CommittedFlushes;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResults;
@@ -47,7 +45,6 @@ final class StorageLeader implements ReportListener {
     private final CopyScheduler copies;
     private final RepairManager repair;
     private final RecoveryManager recoveries;
-    private final FlushTracker flushTracker;
     private final MetadataLossGuard lossGuard;
     private final RestoreMonitor restoreMonitor;
     private final AdminCommands adminCommands;
@@ -83,7 +80,6 @@ final class StorageLeader implements ReportListener {
         copies = new CopyScheduler(scope);
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies, settings.deadServerTimeout());
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
-        flushTracker = new FlushTracker(loop, state);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
         chunkSizeBytes = settings.chunkSizeBytes();
@@ -100,10 +96,6 @@ final class StorageLeader implements ReportListener {
 
     LeaderContext getContext() {
         return context;
-    }
-
-    FlushTracker getFlushTracker() {
-        return flushTracker;
     }
 
     int getGeneration() {
@@ -145,7 +137,6 @@ final class StorageLeader implements ReportListener {
     }
 
     void onFileChanged(FileInode before, @Nullable FileInode after) {
-        flushTracker.onFileChanged(before.id(), after);
         recoveries.onFileChanged(before.id(), after);
         if (after == null) {
             repair.onDeletedFileFound(before.id());
@@ -259,11 +250,6 @@ final class StorageLeader implements ReportListener {
     @Override
     public void onLeaseActive(LeaseId lease) {
         context.renewLease(lease.getFileId(), lease.getEpoch());
-    }
-
-    @Override
-    public void onFlushesCommitted(CommittedFlushes flushes) {
-        flushTracker.recordFlushes(flushes);
     }
 
     @Override

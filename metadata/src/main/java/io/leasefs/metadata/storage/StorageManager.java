@@ -8,6 +8,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateListener;
 import io.leasefs.metadata.overview.FlushTracker;
+import io.leasefs.metadata.overview.RecordingMonitor;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReplicaIndex;
@@ -61,6 +62,7 @@ public final class StorageManager {
     private final ServerDirectory directory;
     private final ReplicaIndex replicas;
     private final ReportReceiver receiver;
+    private final RecordingMonitor recordingMonitor;
     private final LocationSweeper sweeper;
     private final LocationReader locationReader;
     private final PipelineAllocator allocator;
@@ -91,6 +93,9 @@ public final class StorageManager {
         clock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         state.addListener(new ChangeListener());
+        var flushTracker = new FlushTracker(loop, state);
+        receiver.observeFlushes(flushTracker::recordFlushes);
+        recordingMonitor = new RecordingMonitor(loop, state, flushTracker);
     }
 
     /** Closes all report connections and cancels all timers, because an image replaces the state. */
@@ -189,7 +194,7 @@ public final class StorageManager {
         requireNonNull(leader).verifyReplica(request);
     }
 
-    /** Runs any admin command but override_vote_gate, after a read barrier, and calls back once. */
+    /** Runs any admin command that only a leader serves, after a read barrier, and calls back once. */
     public void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
         requireNonNull(leader).runAdminCommand(request, callback);
     }
@@ -203,9 +208,8 @@ public final class StorageManager {
         requireNonNull(leader).describeStorage(status);
     }
 
-    /** Returns null unless this server leads. */
-    public @Nullable FlushTracker findFlushTracker() {
-        return leader == null ? null : leader.getFlushTracker();
+    public RecordingMonitor getRecordingMonitor() {
+        return recordingMonitor;
     }
 
     private void runTick() {

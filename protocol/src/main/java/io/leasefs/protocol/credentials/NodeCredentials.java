@@ -151,6 +151,24 @@ public final class NodeCredentials {
         return hash.equals(monitoringTokenHash) || hash.equals(rootTokenHash);
     }
 
+    /** Returns a secret that all nodes share, gateways included. */
+    public ByteString deriveHeartbeatSecret() {
+        return deriveSecret(rootTokenHash, "heartbeat");
+    }
+
+    /** Returns the secret with which the status page reads its data. A new monitoring token ends it. Not for a gateway. */
+    public String derivePageTicket() {
+        return HexFormat.of()
+                .formatHex(deriveSecret(clusterKey.revealBytes().concat(monitoringTokenHash), "status page")
+                        .toByteArray());
+    }
+
+    private static ByteString deriveSecret(ByteString key, String purpose) {
+        return ByteString.copyFrom(Hashing.hmacSha256(key.toByteArray())
+                .hashUnencodedChars(purpose)
+                .asBytes());
+    }
+
     public Optional<Instant> findCertificateExpiryTime() {
         return Optional.ofNullable(identity).map(Identity::expiryTime);
     }

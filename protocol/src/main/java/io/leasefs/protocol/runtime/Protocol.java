@@ -2,6 +2,7 @@ package io.leasefs.protocol.runtime;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.Message;
+import io.leasefs.protocol.security.NodeRole;
 
 /**
  * The message types of one kind of {@link Connection}.
@@ -11,10 +12,14 @@ import com.google.protobuf.Message;
  * @param requestPrototype the default instance of what the connecting side sends
  * @param responsePrototype the default instance of what the accepting side sends
  * @param admitsClients whether requests carry tokens or grants, which the listener checks. Otherwise the transport
- *     accepts only chunk servers.
+ *     accepts only nodes of {@code peerRole}.
  */
 public record Protocol<Q extends Message, R extends Message>(
-        String name, Plane plane, Q requestPrototype, R responsePrototype, boolean admitsClients) {
+        String name, Plane plane, Q requestPrototype, R responsePrototype, boolean admitsClients, NodeRole peerRole) {
+
+    public Protocol(String name, Plane plane, Q requestPrototype, R responsePrototype, boolean admitsClients) {
+        this(name, plane, requestPrototype, responsePrototype, admitsClients, NodeRole.CHUNK_SERVER);
+    }
 
     public Protocol {
         Preconditions.checkArgument(

@@ -52,7 +52,7 @@ final class PeerAuthenticator implements ServerInterceptor {
         Protocol<?, ?> protocol =
                 protocolsByMethodName.get(call.getMethodDescriptor().getFullMethodName());
         if (protocol == null || !protocol.admitsClients()) {
-            NodeRole requiredRole = protocol == null ? NodeRole.METADATA_SERVER : NodeRole.CHUNK_SERVER;
+            NodeRole requiredRole = protocol == null ? NodeRole.METADATA_SERVER : protocol.peerRole();
             if (!hasRole.test(requiredRole)) {
                 return HandshakeInterceptor.rejectCall(
                         call, "the caller lacks the credentials of a " + requiredRole + " of this cluster");

@@ -48,9 +48,9 @@ public final class Browser implements AutoCloseable {
     }
 
     /** Opens the status page of {@code node}, with the token as the password of Basic authentication. */
-    void openPage(LocalNode node, String token) {
+    void openPage(MonitoredCluster cluster, LocalNode node) {
         setWindowWidth(1280);
-        driver.get("http://user:%s@%s/".formatted(token, node.getMonitoringAddress()));
+        driver.get(cluster.nodes.getMonitoringUrl(node).replace("://", "://user:" + cluster.token + "@") + "/");
     }
 
     public void openUrl(String url) {

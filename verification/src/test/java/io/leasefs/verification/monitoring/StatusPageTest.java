@@ -47,7 +47,7 @@ final class StatusPageTest {
                     .filter(node -> !node.equals(leader))
                     .toList();
             cluster.waitForStatusCode(followers.getFirst(), "/health/live", 200);
-            browser.openPage(followers.getFirst(), cluster.token);
+            browser.openPage(cluster, followers.getFirst());
             browser.waitForText("#condition", "Healthy");
             browser.waitForText("#view", "Complete.*3 of 3");
             browser.waitForText("#capacity", "iB free");
@@ -56,20 +56,22 @@ final class StatusPageTest {
             verifyFlushAge(cluster, browser);
             assertThat(browser.drainConsole()).isEmpty();
 
-            cluster.createFile("/idle.ts");
+            browser.waitForText("#recordings tr", "/stalled.ts\\s+stalled");
             leader.kill();
             browser.waitForText("#metadata-servers tr", leader.getAddress() + "\\s+unreachable");
             browser.waitForText(
                     "#leader",
                     followers.getFirst().getAddress() + "|"
                             + followers.getLast().getAddress());
-            browser.waitForText("#recordings tr", "/idle.ts.*≥ \\d+ s ago");
+            assertThat(browser.getTexts("#recordings tr"))
+                    .anyMatch(row -> row.matches("(?s)/stalled.ts\\s+stalled.*[^≥]\\s\\d\\d+ s ago"));
 
             verifyLostChunkServers(cluster, browser);
 
             followers.getLast().kill();
             browser.waitForText("#leader", "None");
             browser.waitForText("#chunks", "Unknown");
+            browser.waitForText("#alerts", "Critical: majority_lost.*1 of 3 metadata servers answer.*Start ");
             followers.getFirst().kill();
             browser.waitForText("#condition", "Disconnected");
         }
@@ -95,7 +97,7 @@ final class StatusPageTest {
                     config.memberAddresses(),
                     cluster.nodes.getCredentials().loadNodeCredentials(NodeRole.CHUNK_SERVER),
                     CommandObserver.NONE)) {
-                browser.openPage(leader, cluster.token);
+                browser.openPage(cluster, leader);
                 browser.waitForText("#view", "Incomplete.*0 of 2,500");
                 servers.startServers(0, 2500);
                 browser.waitForText("#view", "Complete.*2,500 of 2,500");
@@ -148,9 +150,11 @@ final class StatusPageTest {
 
     private static void verifyFlushAge(MonitoredCluster cluster, Browser browser) throws Exception {
         LeaseFsOutputStream output = cluster.createFile("/live.ts");
-        output.write(new byte[700]);
-        output.flush();
-        browser.waitForText("#recordings tr", "/live.ts\\s+stalled\\s+700 B\\s+\\d\\d+ s ago");
+        for (LeaseFsOutputStream stream : List.of(cluster.createFile("/stalled.ts"), output)) {
+            stream.write(new byte[700]);
+            stream.flush();
+        }
+        browser.waitForText("#recordings tr", "/live.ts\\s+stalled\\s+0 kbit/s\\s+700 B\\s+\\d\\d+ s ago");
         Conditions.waitUntil("the page shows a recent flush", () -> {
             output.write(1);
             output.flush();
@@ -171,6 +175,7 @@ final class StatusPageTest {
         for (LocalNode server : cluster.nodes.getChunkServers()) {
             server.kill();
         }
+        browser.waitForText("#alerts", "Critical: too_few_chunk_servers.*Start chunk-");
         cluster.client.startLeaseRecovery("/it's $(crashed)");
         browser.waitForText("#recoveries strong", "^1$");
         browser.waitForText("#alerts", "waits for chunk-.*" + Pattern.quote("accept-data-loss '/it'\\''s $(crashed)'"));

@@ -1,0 +1,29 @@
+package io.leasefs.cli.admin;
+
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "forget-gateway", description = "End the alert of a gateway that is down and will not return.")
+final class ForgetGatewayCommand extends ConnectedCommand {
+    @Parameters(paramLabel = "NAME", description = "The gateway's name in `admin status`.")
+    String name;
+
+    @Override
+    void runWithConnection(AdminConnection connection) throws IOException {
+        List<ClusterStatus> servers = connection.fetchGroupStatus().getStatuses().stream()
+                .filter(status -> status.getNodesList().stream()
+                        .anyMatch(node -> node.getName().equals(name)))
+                .toList();
+        if (servers.isEmpty()) {
+            throw new IOException("no metadata server that answers knows the gateway " + name);
+        }
+        for (ClusterStatus status : servers) {
+            connection.sendCommand(
+                    status.getServer().getAddress(), AdminRequest.newBuilder().setForgetGatewayName(name));
+        }
+    }
+}

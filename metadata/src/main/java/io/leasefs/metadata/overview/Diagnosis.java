@@ -1,0 +1,313 @@
+package io.leasefs.metadata.overview;
+
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Finding;
+import io.leasefs.protocol.wire.MemberOverview;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.NodeStatus;
+import io.leasefs.protocol.wire.RecordingProblem;
+import io.leasefs.protocol.wire.StorageStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Everything that is wrong with a cluster, judged from what its metadata servers answered: their own alerts, and those
+ * that follow from their answers and their silence. The status page, {@code admin status} and the metrics all use it.
+ */
+public final class Diagnosis {
+    /** A gateway that has missed five heartbeats is down. */
+    public static final long MAX_GATEWAY_SILENCE_MILLIS = NodeRegistry.GATEWAY_INTERVAL.toMillis() * 5;
+
+    private static final Duration CERTIFICATE_CRITICAL_PERIOD = Duration.ofDays(7);
+    private static final double MIN_AVAILABLE_SHARE = 0.15;
+
+    /** The servers' own alerts that mean that data is unavailable, or that recordings are refused. */
+    private static final Set<String> CRITICAL_KINDS = Set.of(
+            "chunks_missing",
+            "cluster_full",
+            "metadata_disk_full",
+            "metadata_loss",
+            "recovery_data_missing",
+            "recovery_waits_for_copy",
+            "recovery_waits_for_servers",
+            "restore_waits_for_servers",
+            "tokens_suspended");
+
+    private static final String FEED_REMEDY = "Check each camera and its recorder, or start a standby with"
+            + " `leasefs record --take-over`. If a feed was stopped on purpose, run `leasefs admin dismiss-feeds PATH`.";
+
+    private final List<MemberOverview> members;
+    private final Instant now;
+    private final List<Finding> findings = new ArrayList<>();
+
+    /** @param members a status or a failure for each metadata server that was asked */
+    public Diagnosis(List<MemberOverview> members, Instant now) {
+        this.members = members;
+        this.now = now;
+    }
+
+    /** Returns the critical findings first. */
+    public List<Finding> listFindings() {
+        findings.clear();
+        checkGroup();
+        findLeaderStatus().ifPresent(leader -> {
+            checkChunkServers(leader.getStorage());
+            checkChunks(leader.getStorage());
+            leader.getRecordingProblemsList().forEach(this::addRecordingProblem);
+        });
+        checkGateways();
+        checkCertificates();
+        for (MemberOverview member : members) {
+            Stream.concat(
+                            member.getStatus().getServer().getAlertsList().stream(),
+                            member.getStatus().getAlertsList().stream())
+                    .forEach(alert -> findings.add(Finding.newBuilder()
+                            .setAlert(alert)
+                            .setIsCritical(CRITICAL_KINDS.contains(alert.getKind()))
+                            .setServerAddress(member.getAddress())
+                            .build()));
+        }
+        return findings.stream()
+                .distinct()
+                .sorted(Comparator.comparing(finding -> !finding.getIsCritical()))
+                .toList();
+    }
+
+    /** Returns each gateway in name order, with its shortest silence at any member. */
+    public List<NodeStatus> listGateways() {
+        return listNodes().stream().filter(NodeStatus::getIsGateway).toList();
+    }
+
+    public static boolean isDown(NodeStatus gateway) {
+        return gateway.getSilentMillis() > MAX_GATEWAY_SILENCE_MILLIS;
+    }
+
+    private void checkGroup() {
+        List<String> groupAddresses = findLeaderStatus()
+                .or(() -> streamStatuses()
+                        .max(Comparator.comparingLong(
+                                status -> status.getServer().getAppliedIndex())))
+                .<List<String>>map(status -> status.getServer().getMemberAddressesList())
+                .filter(addresses -> !addresses.isEmpty())
+                .orElseGet(
+                        () -> members.stream().map(MemberOverview::getAddress).toList());
+        List<String> silentAddresses = members.stream()
+                .filter(member -> member.hasFailure() && groupAddresses.contains(member.getAddress()))
+                .map(MemberOverview::getAddress)
+                .toList();
+        int majorityCount = groupAddresses.size() / 2 + 1;
+        int answerCount = groupAddresses.size() - silentAddresses.size();
+        String remedy = "Start " + joinNames(silentAddresses) + ", or repair the network.";
+        if (findLeaderStatus().isPresent()) {
+            if (!silentAddresses.isEmpty()) {
+                addFinding(
+                        false,
+                        "metadata_server_unreachable",
+                        "These metadata servers do not answer: %s. %d of %d do, and a leader needs %d."
+                                .formatted(
+                                        joinNames(silentAddresses), answerCount, groupAddresses.size(), majorityCount),
+                        remedy + " `leasefs admin set-members` replaces a server that is lost.");
+            }
+        } else if (answerCount < majorityCount) {
+            addFinding(
+                    true,
+                    "majority_lost",
+                    ("%d of %d metadata servers answer, and a leader needs %d. No file can be opened or closed, and"
+                                    + " recordings stop when their reserved chunks are full.")
+                            .formatted(answerCount, groupAddresses.size(), majorityCount),
+                    remedy + " If their disks are destroyed, see `leasefs admin restore --help`.");
+        } else if (members.size() >= groupAddresses.size()) {
+            addFinding(
+                    true,
+                    "no_leader",
+                    "A majority of the metadata servers answers, and none of them leads.",
+                    "An election takes about a second. If this lasts, follow the other alerts, start any stopped"
+                            + " metadata server, and check the network between them.");
+        }
+    }
+
+    private void checkChunkServers(StorageStatus storage) {
+        List<ChunkServerStatus> servers = storage.getServersList();
+        // The alert of a maintenance explains the absence of its servers.
+        List<String> downNames = servers.stream()
+                .filter(server -> !isConnected(server))
+                .filter(server -> !storage.hasMaintenance()
+                        || !server.getFailureDomain()
+                                .equals(storage.getMaintenance()
+                                        .getMaintenance()
+                                        .getFailureDomain()))
+                .map(ChunkServerStatus::getName)
+                .toList();
+        long usableCount = servers.stream()
+                .filter(server ->
+                        isConnected(server) && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
+                .count();
+        if (usableCount < Protocols.REPLICA_COUNT) {
+            addFinding(
+                    true,
+                    "too_few_chunk_servers",
+                    "%d chunk servers are in service, and a write needs %d. No flush is acknowledged."
+                            .formatted(usableCount, Protocols.REPLICA_COUNT),
+                    downNames.isEmpty()
+                            ? "Add chunk servers."
+                            : "Start " + joinNames(downNames) + ", or add chunk servers.");
+        } else if (!downNames.isEmpty()) {
+            addFinding(
+                    false,
+                    "chunk_server_down",
+                    "These chunk servers do not report: " + joinNames(downNames) + ".",
+                    "Start them. Their replicas are replaced once they are declared dead, and"
+                            + " `leasefs admin remove-server NAME` forgets one whose disks are destroyed.");
+        }
+        List<ChunkServerStatus> liveServers = servers.stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
+                .toList();
+        double availableShare = (double) liveServers.stream()
+                        .mapToLong(ChunkServerStatus::getAvailableBytes)
+                        .sum()
+                / liveServers.stream()
+                        .mapToLong(server -> server.getAvailableBytes() + server.getUsedBytes())
+                        .sum();
+        if (availableShare < MIN_AVAILABLE_SHARE) {
+            addFinding(
+                    false,
+                    "space_low",
+                    "%d%% of the space that replicas can use is free.".formatted((int) (availableShare * 100)),
+                    "Add chunk servers, shorten retention periods, or delete files.");
+        }
+    }
+
+    private void checkChunks(StorageStatus storage) {
+        if (storage.getIsViewComplete() && storage.getUnderReplicatedChunkCount() > 0) {
+            addFinding(
+                    storage.getSingleReplicaChunkCount() > 0,
+                    "chunks_under_replicated",
+                    "%d chunks have fewer than three replicas, and %d of them have one."
+                            .formatted(storage.getUnderReplicatedChunkCount(), storage.getSingleReplicaChunkCount()),
+                    "They are being copied. If the count does not fall, start or add chunk servers.");
+        }
+    }
+
+    private void addRecordingProblem(RecordingProblem problem) {
+        long otherCount = problem.getCount() - problem.getNamesCount();
+        String names =
+                String.join(", ", problem.getNamesList()) + (otherCount > 0 ? " and " + otherCount + " more." : ".");
+        switch (problem.getState()) {
+            case STALLED ->
+                addFinding(
+                        false,
+                        "recording_stalled",
+                        "These open files have not been flushed for 10 s: " + names,
+                        "Check each source and its writer, unless another alert explains the stall.");
+            case NEVER_STARTED ->
+                addFinding(
+                        false, "feed_never_started", "These recordings have received no data: " + names, FEED_REMEDY);
+            case ENDED_ABNORMALLY ->
+                addFinding(
+                        false,
+                        "feed_ended_abnormally",
+                        "The writer or the source of these recordings has failed, and no file follows them: " + names,
+                        FEED_REMEDY);
+            case NO_SUCCESSOR ->
+                addFinding(
+                        false,
+                        "feed_without_successor",
+                        "These are the last files of feeds that roll over, and no file follows them: " + names,
+                        FEED_REMEDY);
+            default -> {}
+        }
+    }
+
+    private void checkGateways() {
+        List<NodeStatus> gateways = listGateways();
+        List<String> downNames = gateways.stream()
+                .filter(Diagnosis::isDown)
+                .map(NodeStatus::getName)
+                .toList();
+        if (!downNames.isEmpty()) {
+            boolean areAllDown = downNames.size() == gateways.size();
+            addFinding(
+                    areAllDown,
+                    "gateway_down",
+                    "These gateways have stopped reporting: " + joinNames(downNames) + "."
+                            + (areAllDown ? " No gateway is left, so HTTP uploads and downloads fail." : ""),
+                    "Start them. For one that will not return, run `leasefs admin forget-gateway NAME`.");
+        }
+    }
+
+    private void checkCertificates() {
+        var expiriesByName = new TreeMap<String, Long>();
+        listNodes().stream()
+                .filter(NodeStatus::hasCertificateExpiryMillis)
+                .forEach(node -> expiriesByName.put(node.getName(), node.getCertificateExpiryMillis()));
+        streamStatuses()
+                .map(ClusterStatus::getServer)
+                .filter(MetadataServerStatus::hasCertificateExpiryMillis)
+                .forEach(server -> expiriesByName.put(server.getAddress(), server.getCertificateExpiryMillis()));
+        expiriesByName
+                .values()
+                .removeIf(millis -> millis
+                        > now.plus(NodeRegistry.CERTIFICATE_WARNING_PERIOD).toEpochMilli());
+        expiriesByName.values().stream()
+                .min(Comparator.naturalOrder())
+                .map(Instant::ofEpochMilli)
+                .ifPresent(
+                        firstExpiry -> addFinding(
+                                firstExpiry.isBefore(now.plus(CERTIFICATE_CRITICAL_PERIOD)),
+                                "certificate_expiring",
+                                "The certificates of %s expire within %d days, the first at %s. New connections then fail."
+                                        .formatted(
+                                                joinNames(List.copyOf(expiriesByName.keySet())),
+                                                NodeRegistry.CERTIFICATE_WARNING_PERIOD.toDays(),
+                                                firstExpiry.truncatedTo(ChronoUnit.SECONDS)),
+                                "Run `leasefs credentials renew DIRECTORY`, copy the new files, and restart the nodes one at a time."));
+    }
+
+    private List<NodeStatus> listNodes() {
+        var nodesByName = new TreeMap<String, NodeStatus>();
+        streamStatuses()
+                .flatMap(status -> status.getNodesList().stream())
+                .forEach(node -> nodesByName.merge(
+                        node.getName(),
+                        node,
+                        BinaryOperator.minBy(Comparator.comparingLong(NodeStatus::getSilentMillis))));
+        return List.copyOf(nodesByName.values());
+    }
+
+    /** Of two servers that claim to lead, the one with the lower term is deposed. */
+    private Optional<ClusterStatus> findLeaderStatus() {
+        return streamStatuses()
+                .filter(status -> status.getServer().getIsLeader())
+                .max(Comparator.comparingLong(status -> status.getServer().getTerm()));
+    }
+
+    private Stream<ClusterStatus> streamStatuses() {
+        return members.stream().filter(MemberOverview::hasStatus).map(MemberOverview::getStatus);
+    }
+
+    private static boolean isConnected(ChunkServerStatus server) {
+        return server.getState() == ChunkServerStatus.State.LIVE
+                || server.getState() == ChunkServerStatus.State.REPORTING;
+    }
+
+    private void addFinding(boolean isCritical, String kind, String cause, String remedy) {
+        Alert alert = createAlert(kind, cause, remedy);
+        findings.add(
+                Finding.newBuilder().setAlert(alert).setIsCritical(isCritical).build());
+    }
+}

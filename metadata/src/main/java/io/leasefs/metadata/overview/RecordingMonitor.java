@@ -1,0 +1,192 @@
+package io.leasefs.metadata.overview;
+
+import static io.leasefs.protocol.wire.RecordingStatus.State.ENDED_ABNORMALLY;
+import static io.leasefs.protocol.wire.RecordingStatus.State.FLUSHING;
+import static io.leasefs.protocol.wire.RecordingStatus.State.NEVER_STARTED;
+import static io.leasefs.protocol.wire.RecordingStatus.State.NO_SUCCESSOR;
+import static io.leasefs.protocol.wire.RecordingStatus.State.OPENED;
+import static io.leasefs.protocol.wire.RecordingStatus.State.RECOVERING;
+import static io.leasefs.protocol.wire.RecordingStatus.State.STALLED;
+
+import com.google.common.collect.Iterators;
+import io.leasefs.metadata.namespace.FeedTable;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.overview.FlushTracker.History;
+import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.RecordingProblem;
+import io.leasefs.protocol.wire.RecordingStatus;
+import io.leasefs.protocol.wire.RecordingStatus.State;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Judges each open file and each feed without one. Confined to the loop. */
+public final class RecordingMonitor {
+    /** The longest silence of a healthy recording, also between two files. */
+    private static final long MAX_SILENCE_MILLIS = 10_000;
+
+    private static final long SUMMARY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_NAMED_COUNT = 10;
+
+    private final EventLoop loop;
+    private final MetadataState state;
+    private final FlushTracker flushes;
+    private @Nullable List<RecordingProblem> summary;
+    private long summaryNanoTime;
+
+    public RecordingMonitor(EventLoop loop, MetadataState state, FlushTracker flushes) {
+        this.loop = loop;
+        this.state = state;
+        this.flushes = flushes;
+    }
+
+    /** Counts the recordings in each state that needs attention. Status requests share one pass per second. */
+    public List<RecordingProblem> summarizeProblems() {
+        if (summary == null || loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS) {
+            var problems = new EnumMap<State, RecordingProblem.Builder>(State.class);
+            for (long fileId : state.getOpenFiles().listAllFileIds()) {
+                FileInode file = Objects.requireNonNull(state.getNamespace().findFile(fileId));
+                addProblem(problems, judgeFile(file), () -> describePath(file));
+            }
+            for (FeedRecord feed : state.getFeeds().getFeeds()) {
+                addProblem(problems, judgeFeed(feed), () -> describePath(feed));
+            }
+            summary = problems.values().stream()
+                    .map(RecordingProblem.Builder::build)
+                    .toList();
+            summaryNanoTime = loop.getNanoTime();
+        }
+        return summary;
+    }
+
+    /** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
+    Iterator<RecordingStatus> iterateRecordings() {
+        List<String> stoppedNames = state.getFeeds().getFeeds().stream()
+                .filter(FeedTable::hasStopped)
+                .map(FeedRecord::getName)
+                .toList();
+        return Iterators.concat(
+                Arrays.stream(state.getOpenFiles().listAllFileIds())
+                        .mapToObj(this::describeFile)
+                        .filter(Objects::nonNull)
+                        .iterator(),
+                stoppedNames.stream()
+                        .map(this::describeFeed)
+                        .filter(Objects::nonNull)
+                        .iterator());
+    }
+
+    private static void addProblem(
+            EnumMap<State, RecordingProblem.Builder> problems, @Nullable State state, Supplier<String> name) {
+        if (state != null && state != OPENED && state != FLUSHING && state != RECOVERING) {
+            RecordingProblem.Builder problem = problems.computeIfAbsent(
+                    state, _ -> RecordingProblem.newBuilder().setState(state));
+            problem.setCount(problem.getCount() + 1);
+            if (problem.getNamesCount() < MAX_NAMED_COUNT) {
+                problem.addNames(name.get());
+            }
+        }
+    }
+
+    private State judgeFile(FileInode file) {
+        if (file.isRecovering()) {
+            return RECOVERING;
+        }
+        History history = flushes.findHistory(file.id());
+        if (history != null && !history.isLowerBound()) {
+            return getAgeMillis(history) > MAX_SILENCE_MILLIS ? STALLED : FLUSHING;
+        }
+        FeedRecord feed = state.getFeeds().findFeed(file.id());
+        // Only the oldest open file of a feed is due. A later one is opened ahead.
+        if (feed != null && feed.getOpenFileIdsCount() > 0 && feed.getOpenFileIds(0) != file.id()) {
+            return OPENED;
+        }
+        if (history != null) {
+            return getAgeMillis(history) > MAX_SILENCE_MILLIS ? STALLED : FLUSHING;
+        }
+        return feed != null && getAgeMillis(feed) > MAX_SILENCE_MILLIS ? NEVER_STARTED : OPENED;
+    }
+
+    /** Returns null unless the feed has stopped. Deleting a single recording dismisses it. */
+    private @Nullable State judgeFeed(FeedRecord feed) {
+        if (!FeedTable.hasStopped(feed)
+                || (!feed.getIsSeries() && feed.getLastFileId() != 0 && findLastFile(feed) == null)) {
+            return null;
+        }
+        if (feed.getHasEndedAbnormally()) {
+            return ENDED_ABNORMALLY;
+        }
+        return getAgeMillis(feed) <= MAX_SILENCE_MILLIS
+                ? null
+                : feed.getLastFileId() == 0 ? NEVER_STARTED : NO_SUCCESSOR;
+    }
+
+    private @Nullable RecordingStatus describeFile(long fileId) {
+        FileInode file = state.getNamespace().findFile(fileId);
+        if (file == null || !file.isOpen()) {
+            return null;
+        }
+        State fileState = judgeFile(file);
+        RecordingStatus.Builder recording = RecordingStatus.newBuilder()
+                .setPath(describePath(file))
+                .setState(fileState)
+                .setLength(file.flushPoint());
+        History history = flushes.findHistory(fileId);
+        if (history != null && fileState != OPENED) {
+            recording
+                    .setLength(Math.max(file.flushPoint(), history.last().flushPoint()))
+                    .setFlushAgeMillis(getAgeMillis(history))
+                    .setIsLowerBound(history.isLowerBound());
+            if (fileState != FLUSHING || history.computeBytesPerSecond() >= 0) {
+                recording.setBytesPerSecond(fileState == FLUSHING ? history.computeBytesPerSecond() : 0);
+            }
+        }
+        return recording.build();
+    }
+
+    private @Nullable RecordingStatus describeFeed(String name) {
+        FeedRecord feed = state.getFeeds().findFeed(name);
+        State feedState = feed == null ? null : judgeFeed(feed);
+        if (feed == null || feedState == null) {
+            return null;
+        }
+        FileInode lastFile = findLastFile(feed);
+        return RecordingStatus.newBuilder()
+                .setPath(describePath(feed))
+                .setState(feedState)
+                .setLength(lastFile == null ? 0 : lastFile.flushPoint())
+                .setBytesPerSecond(0)
+                .setEndAgeMillis(getAgeMillis(feed))
+                .build();
+    }
+
+    private @Nullable FileInode findLastFile(FeedRecord feed) {
+        return feed.getLastFileId() == 0 ? null : state.getNamespace().findLiveFile(feed.getLastFileId());
+    }
+
+    private String describePath(FeedRecord feed) {
+        FileInode lastFile = findLastFile(feed);
+        return lastFile == null ? feed.getName() : describePath(lastFile);
+    }
+
+    private String describePath(FileInode file) {
+        CreateFile publication = file.lease() == null ? null : file.lease().publication();
+        return publication == null ? state.getNamespace().describeInode(file) : publication.getPath();
+    }
+
+    private long getAgeMillis(History history) {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - history.last().nanoTime());
+    }
+
+    private long getAgeMillis(FeedRecord feed) {
+        return Math.max(0, loop.getWallClockMillis() - feed.getChangeTimeMillis());
+    }
+}

@@ -1,0 +1,175 @@
+package io.leasefs.monitoring;
+
+import com.google.common.net.HostAndPort;
+import io.leasefs.metadata.overview.NodeRegistry;
+import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.runtime.Connection;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Membership;
+import io.leasefs.protocol.wire.NodeHeartbeat;
+import io.leasefs.protocol.wire.NodeStatus;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. The reports
+ * of chunk servers already show that they run, so they connect only for a heartbeat, and rarely.
+ */
+public final class HeartbeatSender implements AutoCloseable {
+    private static final long FAREWELL_TIMEOUT_MILLIS = 500;
+
+    private final EventLoopPool loops = new EventLoopPool("heartbeat", 1);
+    private final EventLoop loop = loops.getLoops().getFirst();
+    private final Map<String, Peer> peersByAddress = new HashMap<>();
+    private final SocketNetwork network;
+    private NodeHeartbeat heartbeat;
+    private List<String> addresses;
+
+    private HeartbeatSender(
+            String clusterId, List<String> addresses, NodeCredentials credentials, NodeStatus.Builder node) {
+        this.network = new SocketNetwork(clusterId, credentials.getTransportSecurity());
+        this.addresses = addresses;
+        credentials.findCertificateExpiryTime().ifPresent(time -> node.setCertificateExpiryMillis(time.toEpochMilli()));
+        heartbeat = NodeHeartbeat.newBuilder()
+                .setSecret(credentials.deriveHeartbeatSecret())
+                .setNode(node)
+                .build();
+    }
+
+    /** The gateway's name is {@code listenAddress}, with the machine's name in place of a wildcard. */
+    public static HeartbeatSender startForGateway(
+            String clusterId, List<String> metadataAddresses, NodeCredentials credentials, String listenAddress)
+            throws IOException {
+        HostAndPort address = HostAndPort.fromString(listenAddress);
+        String name = InetAddress.getByName(address.getHost()).isAnyLocalAddress()
+                ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() + ":" + address.getPort()
+                : listenAddress;
+        return new HeartbeatSender(
+                        clusterId,
+                        metadataAddresses,
+                        credentials,
+                        NodeStatus.newBuilder().setName(name).setIsGateway(true))
+                .startSending();
+    }
+
+    /** Starts nothing for a server without a certificate. */
+    public static AutoCloseable startForChunkServer(
+            String clusterId, List<String> metadataAddresses, NodeCredentials credentials, String name) {
+        return credentials.findCertificateExpiryTime().isEmpty()
+                ? () -> {}
+                : new HeartbeatSender(
+                                clusterId,
+                                metadataAddresses,
+                                credentials,
+                                NodeStatus.newBuilder().setName(name))
+                        .startSending();
+    }
+
+    /** Has the metadata servers forget this node, because it is stopped on purpose. */
+    @Override
+    public void close() {
+        try (loops;
+                network) {
+            CompletableFuture.supplyAsync(
+                            () -> {
+                                heartbeat = heartbeat.toBuilder()
+                                        .setIsStopping(true)
+                                        .build();
+                                return sendHeartbeats();
+                            },
+                            loop)
+                    .thenCompose(answers -> answers)
+                    .completeOnTimeout(null, FAREWELL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private HeartbeatSender startSending() {
+        loop.execute(this::runRound);
+        return this;
+    }
+
+    private void runRound() {
+        Duration interval = isGateway() ? NodeRegistry.GATEWAY_INTERVAL : NodeRegistry.CERTIFICATE_INTERVAL;
+        loop.schedule(interval.toNanos(), this::runRound);
+        sendHeartbeats();
+    }
+
+    private CompletableFuture<Void> sendHeartbeats() {
+        Instant warningTime = Instant.ofEpochMilli(heartbeat.getNode().getCertificateExpiryMillis())
+                .minus(NodeRegistry.CERTIFICATE_WARNING_PERIOD);
+        if (!isGateway() && Instant.now().isBefore(warningTime)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(
+                addresses.stream().map(address -> peersByAddress.computeIfAbsent(address, Peer::new)).toList().stream()
+                        .map(Peer::sendHeartbeat)
+                        .toArray(CompletableFuture[]::new));
+    }
+
+    private boolean isGateway() {
+        return heartbeat.getNode().getIsGateway();
+    }
+
+    private final class Peer implements ConnectionListener<Membership> {
+        private static final int MAX_UNANSWERED_COUNT = 10;
+
+        private final String address;
+        private final Connection<NodeHeartbeat> connection;
+        private CompletableFuture<Void> lastAnswer = new CompletableFuture<>();
+        private int unansweredCount;
+
+        Peer(String address) {
+            this.address = address;
+            connection = network.connect(NodeRegistry.PROTOCOL, address, loop, this);
+        }
+
+        CompletableFuture<Void> sendHeartbeat() {
+            lastAnswer = new CompletableFuture<>();
+            if (++unansweredCount > MAX_UNANSWERED_COUNT) {
+                closeConnection();
+            } else {
+                connection.send(heartbeat);
+            }
+            return lastAnswer;
+        }
+
+        @Override
+        public void onMessage(Membership membership, ByteBuf payload) {
+            if (membership.getAddressesCount() > 0) {
+                addresses = membership.getAddressesList();
+            }
+            if (--unansweredCount == 0) {
+                lastAnswer.complete(null);
+                if (!isGateway()) {
+                    closeConnection();
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            closeConnection();
+        }
+
+        private void closeConnection() {
+            connection.close();
+            peersByAddress.remove(address, this);
+            lastAnswer.complete(null);
+        }
+    }
+}

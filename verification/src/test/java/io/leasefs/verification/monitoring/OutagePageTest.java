@@ -1,0 +1,140 @@
+package io.leasefs.verification.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leasefs.cli.cluster.ClusterSettings;
+import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.verification.acceptance.CommandRunner;
+import io.leasefs.verification.acceptance.Conditions;
+import io.leasefs.verification.acceptance.RunningCommand;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What the page, {@code admin status} and the metrics say while feeds and nodes of a TLS cluster fail. */
+final class OutagePageTest {
+    @AutoClose
+    private final MonitoredCluster cluster = new MonitoredCluster(ClusterSettings.DEFAULT
+            .withChunkServerCount(3)
+            .withGatewayCount(1)
+            .withTls(true)
+            .withLeaseTimeout(Duration.ofSeconds(5)));
+
+    private final LocalCluster nodes = cluster.nodes;
+
+    @AutoClose
+    private final CommandRunner commands = new CommandRunner(nodes.getDirectory(), nodes.getClientConfigFile());
+
+    @AutoClose
+    private final Browser browser = new Browser();
+
+    OutagePageTest() throws Exception {}
+
+    @Test
+    void namesEachFailureWithSeverityAndRemedy() throws Exception {
+        nodes.start();
+        LocalNode leader = nodes.waitForLeader();
+        browser.openPage(cluster, leader);
+        browser.waitForText("#metadata-servers .summary", "2 follower · 1 leader");
+        browser.waitForText("#gateways .summary", "1 live");
+        browser.waitForText("#condition", "Healthy");
+        assertThat(cluster.sendRequest(cluster.createRequest(leader, "/status.json/" + "0".repeat(64)), "none")
+                        .statusCode())
+                .isEqualTo(401);
+
+        stopFeeds();
+        interruptUpload();
+        nodes.getGateways().getFirst().kill();
+        browser.waitForText("#recordings tr", "/crashed/007.ts\\s+ended abnormally");
+        leader.kill();
+        browser.waitForText("#alerts", "Warning: metadata_server_unreachable.*2 of 3 do");
+        browser.waitForText("#recordings tr", "/crashed/007.ts\\s+ended abnormally");
+        browser.waitForText("#recordings tr", "/stopped/\\d+\\s+no successor");
+        browser.waitForText("#recordings tr", "/silent.ts\\s+never started");
+        browser.waitForText("#recordings .legend", "no successor\\s+The last file of a feed");
+        waitForAlert("feed_ended_abnormally", "warning", "/crashed/007.ts, /upload.ts");
+        waitForAlert("feed_without_successor", "warning", "/stopped/");
+        waitForAlert("feed_never_started", "warning", "/silent.ts");
+        waitForAlert("gateway_down", "critical", nodes.getGateways().getFirst().getAddress());
+        browser.waitForText("#condition", "Critical");
+        browser.saveScreenshot("stopped-feeds");
+        for (String series : List.of(
+                "cluster_recordings{state=\"never_started\"}",
+                "cluster_gateways{state=\"down\"}",
+                "alert{kind=\"feed_without_successor\"}")) {
+            assertThat(cluster.sumSeries(List.of(nodes.waitForLeader()), "leasefs_" + series))
+                    .as(series)
+                    .isOne();
+        }
+
+        commands.runCommand("admin", "dismiss-feeds", "/crashed/007.ts").assertSuccess();
+        commands.runCommand("admin", "dismiss-feeds", "/").assertSuccess();
+        commands.runCommand(
+                        "admin",
+                        "forget-gateway",
+                        nodes.getGateways().getFirst().getAddress())
+                .assertSuccess();
+        browser.waitForText("#condition-reason", "^metadata_server_unreachable, feed_never_started$");
+
+        nodes.getCredentials().issueCertificates(List.of("127.0.0.1", "127.0.0.2"), Duration.ofDays(20));
+        LocalNode chunkServer = nodes.getChunkServers().getFirst();
+        chunkServer.kill();
+        waitForAlert("too_few_chunk_servers", "critical", "a write needs 3");
+        nodes.startNodes(List.of(leader, chunkServer));
+        waitForAlert("certificate_expiring", "warning", leader.getAddress() + ", " + chunkServer.getName());
+
+        LocalCluster.killNodes(nodes.getMetadataServers().stream()
+                .filter(node -> !node.equals(leader))
+                .toList());
+        waitForAlert("majority_lost", "critical", "1 of 3");
+        browser.saveScreenshot("lost-majority");
+    }
+
+    private void stopFeeds() throws Exception {
+        commands.startCommand("record", "/silent.ts");
+        RunningCommand crashed = commands.startCommand("record", "/crashed/007.ts");
+        RunningCommand stopped = commands.startCommand("record", "/stopped/%s", "--segment-time=1h");
+        Conditions.waitUntil("the page shows both rates", () -> {
+            crashed.writeInput(new byte[1000]);
+            stopped.writeInput(new byte[1000]);
+            return browser.getTexts("#recordings tr").stream()
+                            .filter(row -> row.matches("(?s).*flushing\\s+[1-9][0-9.]* [kM]bit/s.*"))
+                            .count()
+                    == 2;
+        });
+        crashed.sendSignal("KILL");
+        stopped.closeInput();
+        stopped.waitForExit().assertSuccess();
+    }
+
+    private void interruptUpload() throws Exception {
+        var upload = new RunningCommand(commands.startProcess(new ProcessBuilder(
+                "curl",
+                "--upload-file",
+                "-",
+                "--cacert",
+                nodes.getCredentials().getAuthorityFile().toString(),
+                "--oauth2-bearer",
+                Files.readString(nodes.getTokenFile()).strip(),
+                nodes.findGatewayUrl().orElseThrow() + "/files/upload.ts")));
+        upload.writeInput(new byte[200_000]);
+        browser.waitForText("#recordings tr", "/upload.ts\\s+flushing");
+        upload.sendSignal("KILL");
+        browser.waitForText("#recordings tr", "/upload.ts\\s+ended abnormally");
+    }
+
+    private void waitForAlert(String kind, String severity, String causeFragment) throws Exception {
+        browser.waitForText("#alerts .alert", "(?i)" + severity + ": " + kind + ".*\\Q" + causeFragment + "\\E");
+        JsonNode status = commands.runCommand("admin", "status", "--json").parseJson();
+        assertThat(status.get("alerts")).anySatisfy(alert -> {
+            assertThat(alert.get("kind").asText()).isEqualTo(kind);
+            assertThat(alert.get("severity").asText()).isEqualTo(severity);
+            assertThat(alert.get("cause").asText()).contains(causeFragment);
+            assertThat(alert.get("remedy").asText()).isNotBlank();
+        });
+    }
+}
