@@ -34,6 +34,8 @@ public final class BenchmarkMain {
                 StreamsCommand.class,
                 FilesCommand.class,
                 NamespaceCommand.class,
+                GatewayCommands.FramesCommand.class,
+                GatewayCommands.LoadCommand.class,
                 EditsCommand.class,
                 LeasesCommand.class,
                 AgingCommand.class,

@@ -3,11 +3,9 @@ package io.leasefs.gateway.mp4;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
 import io.leasefs.gateway.mp4.Mp4Track.Samples;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 
 /** The complete fragments in a prefix of a fragmented MP4 file. */
 public final class Mp4Index {
@@ -81,7 +79,7 @@ public final class Mp4Index {
     private void encodeTrack(Mp4Track track, ByteBuffer boxes) {
         List<Samples> allSamples = listSamples(track);
         int count = allSamples.size();
-        long[] times = listSeekTimes(track, allSamples);
+        long[] times = listSeekTimes(allSamples);
         for (int index = 0; index < count; index++) {
             Samples samples = allSamples.get(index);
             if (index % MAX_REFERENCE_COUNT == 0) {
@@ -104,24 +102,13 @@ public final class Mp4Index {
         }
     }
 
-    /**
-     * Returns the start time of each fragment, and the end time, such that a seek ends at a key frame. A fragment that starts
-     * with one gets the time up to the next such fragment. Its audio counts as starting no later than its video, or the
-     * demuxer would also load the fragment before.
-     */
-    private long[] listSeekTimes(Mp4Track track, List<Samples> allSamples) {
-        Mp4Track firstTrack = tracks.getFirst();
-        Map<Long, Samples> firstTrackSamples = Maps.uniqueIndex(listSamples(firstTrack), Samples::fragmentOffset);
+    /** A fragment that starts with a key frame gets the time up to the next such one, so that no seek ends in between. */
+    private static long[] listSeekTimes(List<Samples> allSamples) {
         long[] times = new long[allSamples.size() + 1];
-        times[allSamples.size()] =
-                allSamples.isEmpty() ? 0 : allSamples.getLast().endTime();
+        times[allSamples.size()] = allSamples.isEmpty() ? 0 : allSamples.getLast().endTime();
         for (int index = allSamples.size() - 1; index >= 0; index--) {
             Samples samples = allSamples.get(index);
-            Samples video = firstTrackSamples.get(samples.fragmentOffset());
-            long videoTime = video == null
-                    ? Long.MAX_VALUE
-                    : (long) ((double) video.startTime() * track.timescale() / firstTrack.timescale());
-            times[index] = samples.startsWithKeyFrame() ? Math.min(samples.startTime(), videoTime) : times[index + 1];
+            times[index] = samples.startsWithKeyFrame() ? samples.startTime() : times[index + 1];
         }
         return times;
     }

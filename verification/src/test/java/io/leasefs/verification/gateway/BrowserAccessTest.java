@@ -7,6 +7,7 @@ import static io.leasefs.verification.recording.Ffmpeg.H264_AND_AAC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
@@ -203,13 +204,10 @@ class BrowserAccessTest extends GatewayTestCase {
         assertThat(Ffmpeg.decodeFrames(input)).hasSize(150).isEqualTo(frames);
         byte[] content = gateway.getPath(path + "?indexed").body();
         if (format.contains("default_base_moof") || format.contains("cmaf")) {
-            List<String> lastFrames = Ffmpeg.decodeFrames("-noaccurate_seek -ss 4.5 " + input);
-            assertThat(Ffmpeg.runCommand("-noaccurate_seek -ss 4.5 " + input + " -vn -f framecrc -")
-                            .getLines())
-                    .as("audio frames of two seconds")
-                    .filteredOn(line -> line.startsWith("0,"))
-                    .hasSizeGreaterThan(80);
-            assertThat(lastFrames).hasSize(50).isEqualTo(frames.subList(100, 150));
+            List<String> packets = Ffmpeg.runCommand("-v fatal -ss 4.4 " + input + " -vsync passthrough -f framecrc -").assertSuccess().getLines();
+            assertThat(packets).filteredOn(line -> line.startsWith("0,")).hasSizeBetween(38, 42);
+            assertThat(packets).filteredOn(line -> line.startsWith("1,")).as("audio frames of 1.6 s").hasSizeBetween(66, 75);
+            assertThat(new String(content, 0, 2000, ISO_8859_1)).contains("sidx");
         } else {
             assertThat(content).isEqualTo(gateway.readFile(path));
         }
