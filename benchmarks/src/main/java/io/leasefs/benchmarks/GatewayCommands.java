@@ -40,7 +40,8 @@ final class GatewayCommands {
             if (feedCount < 1) {
                 throw createUsageError("--feeds must be positive");
             }
-            try (LocalCluster cluster = BenchmarkCommand.startTemporaryCluster(temporaryDirectory, SETTINGS.withChunkServerCount(3).withGatewayCount(2));
+            try (LocalCluster cluster = BenchmarkCommand.startTemporaryCluster(
+                            temporaryDirectory, SETTINGS.withChunkServerCount(3).withGatewayCount(2));
                     var trial = new FrameLossTrial(cluster, duration)) {
                 return trial.runTrial(proxyConfigFile, feedCount, shouldKill);
             }
@@ -74,8 +75,10 @@ final class GatewayCommands {
             if (uploadCount < 1 || megabitsPerSecond < 0.1 || duration.isZero()) {
                 throw createUsageError("--uploads and --duration must be positive, and --megabits at least 0.1");
             }
-            var workload = new GatewayLoad.Workload(uploadCount, megabitsPerSecond, followerCount, stalledDownloadCount, warmUp, duration);
-            try (LocalCluster cluster = BenchmarkCommand.startTemporaryCluster(temporaryDirectory, SETTINGS.withGatewayCount(1))) {
+            var workload = new GatewayLoad.Workload(
+                    uploadCount, megabitsPerSecond, followerCount, stalledDownloadCount, warmUp, duration);
+            try (LocalCluster cluster =
+                    BenchmarkCommand.startTemporaryCluster(temporaryDirectory, SETTINGS.withGatewayCount(1))) {
                 return new GatewayLoad(cluster, workload).runLoad();
             }
         }

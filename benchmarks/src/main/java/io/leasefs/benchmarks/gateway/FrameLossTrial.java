@@ -70,7 +70,8 @@ public final class FrameLossTrial implements AutoCloseable {
     private final String token;
     private final int frameCount;
     private final String proxyAddress;
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
     /** {@code cluster} has TLS and two gateways. */
@@ -122,7 +123,8 @@ public final class FrameLossTrial implements AutoCloseable {
             }
         }
         feeds.stream()
-                .filter(feed -> feed.client() == Client.TUS && !feed.frames().equals(new FrameCount(frameCount, 0, 0, 1, 0)))
+                .filter(feed ->
+                        feed.client() == Client.TUS && !feed.frames().equals(new FrameCount(frameCount, 0, 0, 1, 0)))
                 .forEach(feed -> errors.add("a resuming client has " + feed.frames()));
         return new FrameLossReport(shouldKill ? "KILL" : "TERM", feeds, errors);
     }
@@ -135,7 +137,8 @@ public final class FrameLossTrial implements AutoCloseable {
     }
 
     private void startProxy(Path configFile) throws IOException, InterruptedException {
-        var builder = new ProcessBuilder("sh", "-c", "PATH=$PATH:/usr/sbin; exec haproxy -q -f \"$0\"", configFile.toString());
+        var builder = new ProcessBuilder(
+                "sh", "-c", "PATH=$PATH:/usr/sbin; exec haproxy -q -f \"$0\"", configFile.toString());
         builder.environment()
                 .putAll(Map.of(
                         "PROXY", proxyAddress,
@@ -149,7 +152,8 @@ public final class FrameLossTrial implements AutoCloseable {
     }
 
     private FeedResult recordFeed(Client kind, String directory) throws Exception {
-        var command = new ArrayList<>(NumberedVideo.createEncoderCommand(frameCount, KEY_FRAME_INTERVAL, BITS_PER_SECOND));
+        var command =
+                new ArrayList<>(NumberedVideo.createEncoderCommand(frameCount, KEY_FRAME_INTERVAL, BITS_PER_SECOND));
         String output = kind == Client.TUS
                 ? "-f mpegts -"
                 : "%s http://camera:%s@%s/files%s/%%H%%M%%S.ts".formatted(FIFO_OPTIONS, token, proxyAddress, directory);

@@ -43,16 +43,29 @@ public final class GatewayLoad {
 
     /** The followers are spread over the uploads, and verify every byte. */
     public record Workload(
-            int uploadCount, double megabitsPerSecond, int followerCount, int stalledDownloadCount, Duration warmUp, Duration duration) {}
+            int uploadCount,
+            double megabitsPerSecond,
+            int followerCount,
+            int stalledDownloadCount,
+            Duration warmUp,
+            Duration duration) {}
 
     /** {@code maxSendDelayMillis} is how long after it was due a frame was accepted by its socket. */
     public record LoadReport(
-            double gatewayCores, long peakResidentBytes, long sendQueueBytes, long maxSendDelayMillis, List<String> errors)
+            double gatewayCores,
+            long peakResidentBytes,
+            long sendQueueBytes,
+            long maxSendDelayMillis,
+            List<String> errors)
             implements Report {
         @Override
         public String formatText() {
             return "gateway: %.2f cores, %d MB resident, %d MB in the kernel's send queues; latest frame: %d ms"
-                    .formatted(gatewayCores, peakResidentBytes / 1_000_000, sendQueueBytes / 1_000_000, maxSendDelayMillis);
+                    .formatted(
+                            gatewayCores,
+                            peakResidentBytes / 1_000_000,
+                            sendQueueBytes / 1_000_000,
+                            maxSendDelayMillis);
         }
     }
 
@@ -75,7 +88,8 @@ public final class GatewayLoad {
         this.token = Files.readString(cluster.getTokenFile()).strip();
         this.socketFactory = ((JdkSslContext) SslContextBuilder.forClient()
                         .sslProvider(SslProvider.JDK)
-                        .trustManager(cluster.getCredentials().getAuthorityFile().toFile())
+                        .trustManager(
+                                cluster.getCredentials().getAuthorityFile().toFile())
                         .build())
                 .context()
                 .getSocketFactory();
@@ -128,7 +142,8 @@ public final class GatewayLoad {
         }
     }
 
-    private boolean uploadFrames(String path, List<CountDownLatch> openedLatches) throws IOException, InterruptedException {
+    private boolean uploadFrames(String path, List<CountDownLatch> openedLatches)
+            throws IOException, InterruptedException {
         HttpURLConnection request = createRequest(path);
         request.setRequestMethod("PUT");
         request.setRequestProperty("Expect", "100-Continue");
@@ -163,7 +178,9 @@ public final class GatewayLoad {
         opened.await();
         byte[] buffer = new byte[32 << 10];
         try (InputStream input = createRequest(path + "?follow").getInputStream()) {
-            for (int offset = 0, byteCount = 0; byteCount >= 0; byteCount = input.read(buffer, 0, Math.min(buffer.length, clip.length - offset))) {
+            for (int offset = 0, byteCount = 0;
+                    byteCount >= 0;
+                    byteCount = input.read(buffer, 0, Math.min(buffer.length, clip.length - offset))) {
                 if (!Arrays.equals(buffer, 0, byteCount, clip, offset, offset + byteCount)) {
                     throw new IOException("a follower of " + path + " has received wrong bytes");
                 }
@@ -174,7 +191,9 @@ public final class GatewayLoad {
     }
 
     private HttpURLConnection createRequest(String target) throws IOException {
-        var request = (HttpsURLConnection) URI.create("https://" + gateway.getAddress() + "/files" + target).toURL().openConnection(Proxy.NO_PROXY);
+        var request = (HttpsURLConnection) URI.create("https://" + gateway.getAddress() + "/files" + target)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
         request.setSSLSocketFactory(socketFactory);
         request.setRequestProperty("Authorization", "Bearer " + token);
         return request;
@@ -199,7 +218,8 @@ public final class GatewayLoad {
 
     private long sumSendQueues() throws IOException {
         String sockets = Files.readString(Path.of("/proc/net/tcp")) + Files.readString(Path.of("/proc/net/tcp6"));
-        return Pattern.compile(":%04X \\w+:\\w+ 01 (\\w+):".formatted(HostAndPort.fromString(gateway.getAddress()).getPort()))
+        return Pattern.compile(":%04X \\w+:\\w+ 01 (\\w+):"
+                        .formatted(HostAndPort.fromString(gateway.getAddress()).getPort()))
                 .matcher(sockets)
                 .results()
                 .mapToLong(row -> Long.parseLong(row.group(1), 16))
@@ -207,9 +227,13 @@ public final class GatewayLoad {
     }
 
     private static byte[] encodeClip(double megabitsPerSecond) throws IOException {
-        String command = "ffmpeg -nostdin -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t[out0];sine[out1] -t 4"
-                + " -c:v libx264 -preset ultrafast -g 25 -b:v " + (long) (megabitsPerSecond * 1e6) + " -c:a aac -f mpegts -";
-        try (InputStream output = new ProcessBuilder(Splitter.on(' ').splitToList(command)).start().getInputStream()) {
+        String command =
+                "ffmpeg -nostdin -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t[out0];sine[out1] -t 4"
+                        + " -c:v libx264 -preset ultrafast -g 25 -b:v " + (long) (megabitsPerSecond * 1e6)
+                        + " -c:a aac -f mpegts -";
+        try (InputStream output = new ProcessBuilder(Splitter.on(' ').splitToList(command))
+                .start()
+                .getInputStream()) {
             byte[] bytes = output.readAllBytes();
             if (bytes.length == 0) {
                 throw new IOException("ffmpeg could not encode the test clip with libx264");

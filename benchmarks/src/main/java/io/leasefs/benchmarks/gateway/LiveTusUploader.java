@@ -22,9 +22,11 @@ record LiveTusUploader(HttpClient http, URI endpoint, String token) {
         ByteString.Output received = ByteString.newOutput();
         var reader = new FutureTask<>(() -> source.transferTo(received));
         Thread.ofVirtual().start(reader);
-        HttpResponse<?> creation = sendRequest(
-                HttpRequest.newBuilder(endpoint).header("Upload-Defer-Length", "1").POST(BodyPublishers.noBody()));
-        URI location = endpoint.resolve(creation.headers().firstValue("Location").orElseThrow());
+        HttpResponse<?> creation = sendRequest(HttpRequest.newBuilder(endpoint)
+                .header("Upload-Defer-Length", "1")
+                .POST(BodyPublishers.noBody()));
+        URI location =
+                endpoint.resolve(creation.headers().firstValue("Location").orElseThrow());
         int offset = 0;
         int failureCount = 0;
         while (true) {
@@ -33,13 +35,18 @@ record LiveTusUploader(HttpClient http, URI endpoint, String token) {
             ByteString bytes = received.toByteString();
             try {
                 if (failureCount > 0) {
-                    offset = getOffset(sendRequest(HttpRequest.newBuilder(location).HEAD()));
+                    offset = getOffset(
+                            sendRequest(HttpRequest.newBuilder(location).HEAD()));
                 }
                 HttpRequest.Builder patch = HttpRequest.newBuilder(location)
                         .header("Content-Type", "application/offset+octet-stream")
                         .header("Upload-Offset", Integer.toString(offset))
-                        .method("PATCH", BodyPublishers.ofByteArray(bytes.substring(offset).toByteArray()));
-                offset = getOffset(sendRequest(isLast ? patch.header("Upload-Length", reader.get().toString()) : patch));
+                        .method(
+                                "PATCH",
+                                BodyPublishers.ofByteArray(
+                                        bytes.substring(offset).toByteArray()));
+                offset = getOffset(sendRequest(
+                        isLast ? patch.header("Upload-Length", reader.get().toString()) : patch));
                 failureCount = 0;
                 if (isLast) {
                     return;

@@ -105,7 +105,8 @@ public final class Mp4Index {
     /** A fragment that starts with a key frame gets the time up to the next such one, so that no seek ends in between. */
     private static long[] listSeekTimes(List<Samples> allSamples) {
         long[] times = new long[allSamples.size() + 1];
-        times[allSamples.size()] = allSamples.isEmpty() ? 0 : allSamples.getLast().endTime();
+        times[allSamples.size()] =
+                allSamples.isEmpty() ? 0 : allSamples.getLast().endTime();
         for (int index = allSamples.size() - 1; index >= 0; index--) {
             Samples samples = allSamples.get(index);
             times[index] = samples.startsWithKeyFrame() ? samples.startTime() : times[index + 1];

@@ -4,10 +4,10 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static io.leasefs.verification.gateway.GatewayFixture.getHeader;
 import static io.leasefs.verification.recording.Ffmpeg.FRAGMENTED_MP4;
 import static io.leasefs.verification.recording.Ffmpeg.H264_AND_AAC;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
@@ -204,9 +204,14 @@ class BrowserAccessTest extends GatewayTestCase {
         assertThat(Ffmpeg.decodeFrames(input)).hasSize(150).isEqualTo(frames);
         byte[] content = gateway.getPath(path + "?indexed").body();
         if (format.contains("default_base_moof") || format.contains("cmaf")) {
-            List<String> packets = Ffmpeg.runCommand("-v fatal -ss 4.4 " + input + " -vsync passthrough -f framecrc -").assertSuccess().getLines();
-            assertThat(packets).filteredOn(line -> line.startsWith("0,")).hasSizeBetween(38, 42);
-            assertThat(packets).filteredOn(line -> line.startsWith("1,")).as("audio frames of 1.6 s").hasSizeBetween(66, 75);
+            List<String> lines = decodeAfterSeek(input);
+            List<String> expectedLines = decodeAfterSeek("-i " + gateway.getFileUrl(path));
+            // The audio decoder's state, and so its checksums, depend on where it started.
+            assertThat(lines).hasSameSizeAs(expectedLines);
+            assertThat(lines)
+                    .filteredOn(line -> line.startsWith("0,"))
+                    .hasSizeGreaterThan(35)
+                    .isSubsetOf(expectedLines);
             assertThat(new String(content, 0, 2000, ISO_8859_1)).contains("sidx");
         } else {
             assertThat(content).isEqualTo(gateway.readFile(path));
@@ -217,6 +222,12 @@ class BrowserAccessTest extends GatewayTestCase {
             assertThat(response.body()).isEqualTo(Arrays.copyOfRange(content, offset, offset + 150));
             assertThat(getHeader(response, "Content-Range")).endsWith("/" + content.length);
         }
+    }
+
+    private static List<String> decodeAfterSeek(String input) throws Exception {
+        return Ffmpeg.runCommand("-v fatal -ss 4.4 " + input + " -vsync passthrough -f framecrc -")
+                .assertSuccess()
+                .getLines();
     }
 
     private static HttpServer startPageServer() {

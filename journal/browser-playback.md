@@ -1,0 +1,31 @@
+# Playing a long fragmented MP4 in a browser
+
+Chromium's demuxer visits every fragment of a seekable MP4 that has no index, before it shows a frame.
+
+| Option | Result |
+|---|---|
+| a player that bisects the file, on Media Source Extensions | not built: it helps only pages that include it, and needs an MP4 parser in JavaScript |
+| read the `mfra` box at the end | live and interrupted recordings have none |
+| **the gateway inserts `sidx` boxes (kept)** | works in a plain `<video>` element and in ffmpeg, with the file unchanged on disk |
+
+The gateway still has to find the fragments. Each offset comes from the previous box, so 1,800 reads would wait for each
+other. Sixteen threads therefore search parts of the file for `moof` and follow the boxes from there. A sequential pass uses
+their results as a cache, so a false signature inside media data cannot change the index.
+
+## What the index must list
+
+The first attempt already played and seeked in Chromium. Only counting ffmpeg's frames after a seek showed its gaps.
+
+| Index | After a seek |
+|---|---|
+| key-frame fragments of the video track | with 0.3 s fragments, 33 of 50 frames: the demuxer jumps to the next listed fragment |
+| every fragment, video track only | with one fragment per track, a second of audio was missing |
+| every fragment of every track, audio times aligned to the video's | one audio packet from the start of the file came first |
+| **every fragment of every track (kept)** | no gap. It may start one key frame early, as with ffmpeg's own `global_sidx` |
+
+An index of a live file grows and shifts every later offset, so `?indexed` redirects to a URL that names one length.
+
+## Links
+
+The signature is a path component, not a query parameter. A player drops the query when it resolves the relative URLs of
+an HLS playlist, and keeps the path.
