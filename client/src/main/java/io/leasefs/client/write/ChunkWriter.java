@@ -179,10 +179,13 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
             return;
         }
         long nowNanos = waitClock.getNanos();
+        long previousFlushPoint = window.getFlushedLength();
         if (sender.applyAcknowledgements(nowNanos)) {
-            planner.recordProgress(loop.getNanoTime(), window.getAcknowledgedOffset());
             creator.getQueue().recordCommit();
             progressNanos = NEVER;
+        }
+        if (window.getFlushedLength() > previousFlushPoint) {
+            planner.recordFlush(loop.getNanoTime(), window.getFlushedLength());
         }
         WriteBuffer.State state = buffer.drainBatches(window);
         long hedgeDelayNanos = sender.sendPackets(state, creator.isLeaderAbsent(), nowNanos) - nowNanos;

@@ -210,7 +210,7 @@ final class PacketSender {
         Receiver winner = receivers.get(winnerIndex);
         if (waitStartNanos != NEVER) {
             long waitNanos = nowNanos - Math.max(waitStartNanos, winner.startNanos);
-            if (health.recordCommit(group.getLoop().getEventLoop().getNanoTime(), waitNanos) || receivers.size() > 1) {
+            if (health.recordCommit(group.getLoop().getEventLoop().getNanoTime(), waitNanos, winner.windowPosition - progressPosition) || receivers.size() > 1) {
                 winner.chunk.clearSuspects(Cause.DISK);
             }
             // The winner's probe and commit took longer than any answer of a working member.
@@ -234,7 +234,7 @@ final class PacketSender {
         long startNanos = Math.max(waitStartNanos, newest.startNanos);
         long dueNanos = startNanos
                 + health.computeDelayNanos(new PipelineHealth.Wait(
-                        hedgeCount, newest.racePosition - newest.startPosition, isFlush, hasSuspect, isLeaderAbsent));
+                        hedgeCount, newest.chunk.getSentPosition() - newest.windowPosition, isFlush, hasSuspect, isLeaderAbsent));
         if (nowNanos < dueNanos) {
             probeStartNanos = NEVER;
             return dueNanos;

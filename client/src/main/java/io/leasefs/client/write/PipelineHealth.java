@@ -21,19 +21,19 @@ final class PipelineHealth {
     /** The ratio between the hedge delay and each of its shorter and longer variants. */
     private static final int DELAY_FACTOR = 4;
 
-    /** A hedge is allowed 100 MB/s for the bytes that it resends. */
-    private static final long NANOS_PER_RESENT_BYTE = 10;
+    /** A pipeline is also allowed the time that its bytes in flight take at 100 MB/s. */
+    private static final long NANOS_PER_BYTE = 10;
 
     /**
      * What a writer waits for.
      *
      * @param hedgeCount the hedges that are in flight already
-     * @param resentBytes the bytes that the newest hedge was sent at its start
+     * @param byteCount the unacknowledged bytes that the newest pipeline was sent
      * @param isFlush false for the back pressure and the close of a bulk write, which no deadline depends on
      * @param hasSuspect whether the newest pipeline has a suspect
      * @param isLeaderAbsent whether a spent reserve cannot be replaced
      */
-    record Wait(int hedgeCount, long resentBytes, boolean isFlush, boolean hasSuspect, boolean isLeaderAbsent) {}
+    record Wait(int hedgeCount, long byteCount, boolean isFlush, boolean hasSuspect, boolean isLeaderAbsent) {}
 
     /**
      * A reserved chunk during a probe.
@@ -46,11 +46,12 @@ final class PipelineHealth {
     private long delayNanos = MIN_DELAY_NANOS;
     private long lastCommitNanos;
 
-    /** Records that a pipeline committed after {@code waitNanos}, and returns whether that was within the delay. */
-    boolean recordCommit(long nowNanos, long waitNanos) {
-        boolean isPrompt = waitNanos < delayNanos;
+    /** Records that a pipeline committed {@code byteCount} bytes after {@code waitNanos}, and returns whether that was within the delay. */
+    boolean recordCommit(long nowNanos, long waitNanos, long byteCount) {
+        long latencyNanos = waitNanos - byteCount * NANOS_PER_BYTE;
+        boolean isPrompt = latencyNanos < delayNanos;
         long sampleNanos = Longs.constrainToRange(
-                waitNanos * 3 / 2, MIN_DELAY_NANOS, Math.min(DELAY_FACTOR * delayNanos, MAX_DELAY_NANOS));
+                latencyNanos * 3 / 2, MIN_DELAY_NANOS, Math.min(DELAY_FACTOR * delayNanos, MAX_DELAY_NANOS));
         double retainedShare = StrictMath.exp(-Math.abs(nowNanos - lastCommitNanos) / DECAY_NANOS);
         delayNanos = sampleNanos + (long) (Math.max(0, delayNanos - sampleNanos) * retainedShare);
         lastCommitNanos = nowNanos;
@@ -60,13 +61,11 @@ final class PipelineHealth {
     /** Returns how long the newest pipeline may take before it is late. */
     long computeDelayNanos(Wait wait) {
         long nanos = wait.isFlush ? delayNanos : delayNanos * DELAY_FACTOR;
-        if (wait.hedgeCount > 0) {
-            return (nanos << Math.min(wait.hedgeCount - 1, 16)) + wait.resentBytes * NANOS_PER_RESENT_BYTE;
-        }
-        if (wait.hasSuspect) {
+        if (wait.hedgeCount == 0 && wait.hasSuspect) {
             return nanos / DELAY_FACTOR;
         }
-        return wait.isLeaderAbsent ? 2 * nanos : nanos;
+        int doublingCount = wait.hedgeCount == 0 ? (wait.isLeaderAbsent ? 1 : 0) : Math.min(wait.hedgeCount - 1, 16);
+        return (nanos << doublingCount) + wait.byteCount * NANOS_PER_BYTE;
     }
 
     /** Returns after how long the first member that has not answered a probe is a suspect. */

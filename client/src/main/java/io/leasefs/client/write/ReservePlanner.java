@@ -13,8 +13,11 @@ final class ReservePlanner {
     static final int MIN_RESERVE_COUNT = 2;
     private static final int MAX_RESERVE_COUNT = 32;
 
-    /** A recording continues for this long without a leader. */
-    private static final long RESERVE_NANOS = Duration.ofMinutes(2).toNanos();
+    /** A recording continues for 120 s without a leader. The rest is for a varying rate, and for hedges. */
+    private static final long RESERVE_NANOS = Duration.ofSeconds(150).toNanos();
+
+    /** The rate is a mean over about this time, so that the backlog after a stall does not count as a higher rate. */
+    private static final double RATE_WINDOW_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -60,10 +63,10 @@ final class ReservePlanner {
 
     private final long chunkSizeBytes;
     private final RandomGenerator random;
-    private boolean hasSampleStart;
-    private long sampleStartNanos;
-    private long sampleStartOffset;
-    private double bytesPerNano;
+    private long lastFlushPoint = -1;
+    private long lastFlushNanos;
+    private double sampleBytes;
+    private double sampleNanos;
     private long replacementNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
     private int postponedCount;
@@ -73,18 +76,15 @@ final class ReservePlanner {
         this.random = random;
     }
 
-    /** The estimate follows a rising rate at once, and a falling one gradually. */
-    void recordProgress(long nowNanos, long acknowledgedOffset) {
-        if (hasSampleStart) {
-            if (nowNanos - sampleStartNanos < MIN_SAMPLE_NANOS) {
-                return;
-            }
-            double sample = (double) (acknowledgedOffset - sampleStartOffset) / (nowNanos - sampleStartNanos);
-            bytesPerNano = Math.max(sample, (3 * bytesPerNano + sample) / 4);
+    /** Records the last acknowledged flush point. The bytes before the first one have no known duration, and do not count. */
+    void recordFlush(long nowNanos, long flushPoint) {
+        if (lastFlushPoint >= 0) {
+            double retainedShare = StrictMath.exp((lastFlushNanos - nowNanos) / RATE_WINDOW_NANOS);
+            sampleBytes = sampleBytes * retainedShare + (flushPoint - lastFlushPoint);
+            sampleNanos = sampleNanos * retainedShare + (nowNanos - lastFlushNanos);
         }
-        hasSampleStart = true;
-        sampleStartNanos = nowNanos;
-        sampleStartOffset = acknowledgedOffset;
+        lastFlushPoint = flushPoint;
+        lastFlushNanos = nowNanos;
     }
 
     /** Records that a fault or a hedge has cost a chunk. Its replacement is postponed while half of the reserves remain. */
@@ -102,6 +102,7 @@ final class ReservePlanner {
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {
             // One reserve beyond the expected bytes is for a hedge.
+            double bytesPerNano = sampleNanos < MIN_SAMPLE_NANOS ? 0 : sampleBytes / sampleNanos;
             long expectedBytes = (long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes);
             int fullCount = Math.max(MIN_RESERVE_COUNT, countChunks(expectedBytes) + 1);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;

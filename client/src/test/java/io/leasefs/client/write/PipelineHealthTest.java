@@ -18,8 +18,9 @@ class PipelineHealthTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-        # case                        | hedges | resent  | flush | suspect | no leader | delay
+        # case                        | hedges | bytes   | flush | suspect | no leader | delay
         flush                         | 0      | 0       | true  | false   | false     | 80
+        large flush                   | 0      | 4000000 | true  | false   | false     | 120
         known suspect                 | 0      | 0       | true  | true    | false     | 20
         reserve cannot be replaced    | 0      | 0       | true  | false   | true      | 160
         suspect without a leader      | 0      | 0       | true  | true    | true      | 20
@@ -31,12 +32,12 @@ class PipelineHealthTest {
     void computesDelay(
             String name,
             int hedgeCount,
-            long resentBytes,
+            long byteCount,
             boolean isFlush,
             boolean hasSuspect,
             boolean isLeaderAbsent,
             long expectedMillis) {
-        var wait = new PipelineHealth.Wait(hedgeCount, resentBytes, isFlush, hasSuspect, isLeaderAbsent);
+        var wait = new PipelineHealth.Wait(hedgeCount, byteCount, isFlush, hasSuspect, isLeaderAbsent);
 
         assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(wait))).isEqualTo(expectedMillis);
     }
@@ -55,7 +56,7 @@ class PipelineHealthTest {
         long nowNanos = 0;
         for (String millis : WORDS.split(commitMillis)) {
             nowNanos += SECONDS.toNanos(1);
-            health.recordCommit(nowNanos, MILLISECONDS.toNanos(Long.parseLong(millis)));
+            health.recordCommit(nowNanos, MILLISECONDS.toNanos(Long.parseLong(millis)), 0);
         }
 
         assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(FIRST_WAIT))).isEqualTo(expectedMillis);

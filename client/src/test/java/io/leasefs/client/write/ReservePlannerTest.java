@@ -58,18 +58,18 @@ class ReservePlannerTest {
     @CsvSource(delimiter = '|', textBlock = """
         # bytes per second | room in the active chunk | losses | reserves
         37500              | 0                        | 0      | 2
-        1000000            | 0                        | 0      | 3
-        1000000            | 60000000                 | 0      | 2
-        12500000           | 0                        | 0      | 25
+        1000000            | 0                        | 0      | 4
+        1000000            | 60000000                 | 0      | 3
+        12500000           | 0                        | 0      | 31
         900000000          | 0                        | 0      | 33
         37500              | 0                        | 2      | 1
-        12500000           | 0                        | 1      | 24
-        12500000           | 0                        | 20     | 13
+        12500000           | 0                        | 1      | 30
+        12500000           | 0                        | 20     | 16
         """)
     void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
         long nowNanos = SECONDS.toNanos(1);
-        planner.recordProgress(0, 0);
-        planner.recordProgress(nowNanos, bytesPerSecond);
+        planner.recordFlush(0, 0);
+        planner.recordFlush(nowNanos, bytesPerSecond);
         for (int index = 0; index < lossCount; index++) {
             planner.recordLoss(nowNanos);
         }
@@ -82,6 +82,18 @@ class ReservePlannerTest {
         }
 
         assertThat(chunks).hasSize(1 + expectedCount);
+    }
+
+    @Test
+    void takesNeitherFirstFlushNorBacklogForRate() {
+        planner.recordFlush(0, CHUNK_BYTES);
+        long stallNanos = SECONDS.toNanos(15);
+        for (int index = 1; index <= 15; index++) {
+            planner.recordFlush(stallNanos + index * 50_000_000L, CHUNK_BYTES + index * 250_000L);
+        }
+
+        assertThat(planner.decideCreation(createState("*123 456 123", 0, true, false), stallNanos).action())
+                .isEqualTo(Action.NONE);
     }
 
     @Test
