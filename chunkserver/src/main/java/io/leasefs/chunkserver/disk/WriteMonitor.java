@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.disk;
 
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +9,14 @@ import java.util.concurrent.Executor;
 
 /**
  * Measures the write tasks of one disk, and decides whether the disk is slow or hung. Confined to one loop.
- *
- * <p>Time is counted in ticks of that loop, so a pause of the process is not taken for a slow disk.
  */
 public final class WriteMonitor {
     private static final long TICK_NANOS = Duration.ofMillis(25).toNanos();
 
-    /** 150 ms. The largest batch of a log takes a healthy hard disk about 90 ms, with one read before it. */
-    private static final int SLOW_TICK_COUNT = 6;
+    /** The largest batch of a log takes a healthy hard disk about 90 ms, with one read before it. */
+    private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
 
-    /** 1.5 s. */
-    private static final int HUNG_TICK_COUNT = 60;
+    private static final long HUNG_NANOS = Duration.ofMillis(1500).toNanos();
 
     /** The consecutive fast writes after which a slow disk has recovered. */
     private static final int RECOVERY_WRITE_COUNT = 3;
@@ -29,7 +27,7 @@ public final class WriteMonitor {
     private static final class Task {
         final boolean isMeasured;
         volatile long durationNanos = -1;
-        int tickCount;
+        long ageNanos;
 
         Task(boolean isMeasured) {
             this.isMeasured = isMeasured;
@@ -37,16 +35,18 @@ public final class WriteMonitor {
     }
 
     private final EventLoop loop;
+    private final PauseTolerantClock clock;
     private final Runnable changeListener;
     private final List<Task> tasks = new ArrayList<>();
     private long meanLatencyNanos;
     private volatile long delayNanos;
     private int fastWriteCount;
-    private int stalledTickCount;
+    private long stallNanos;
 
     /** {@code changeListener} runs when the disk becomes, or ceases to be, slow or hung. */
     public WriteMonitor(EventLoop loop, Runnable changeListener) {
         this.loop = loop;
+        this.clock = new PauseTolerantClock(loop, TICK_NANOS);
         this.changeListener = changeListener;
     }
 
@@ -76,17 +76,18 @@ public final class WriteMonitor {
     }
 
     public boolean isHung() {
-        return stalledTickCount >= HUNG_TICK_COUNT;
+        return stallNanos >= HUNG_NANOS;
     }
 
     /** Returns for how long tasks have been pending while none has ended. */
     public long getStallNanos() {
-        return stalledTickCount * TICK_NANOS;
+        return stallNanos;
     }
 
     private void startTask(Executor executor, Runnable action, boolean isMeasured) {
         var task = new Task(isMeasured);
         if (tasks.isEmpty()) {
+            clock.advanceClock();
             loop.schedule(TICK_NANOS, this::handleTick);
         }
         tasks.add(task);
@@ -100,16 +101,18 @@ public final class WriteMonitor {
     private void handleTick() {
         boolean wasSlow = isSlow();
         boolean wasHung = isHung();
-        stalledTickCount++;
+        long stepNanos = clock.advanceClock();
+        stallNanos += stepNanos;
+        tasks.forEach(task -> task.ageNanos += stepNanos);
         tasks.removeIf(this::finishTask);
         if (tasks.isEmpty()) {
-            stalledTickCount = 0;
+            stallNanos = 0;
         } else {
             loop.schedule(TICK_NANOS, this::handleTick);
         }
         for (Task task : tasks) {
-            if (task.tickCount >= (task.isMeasured ? SLOW_TICK_COUNT : HUNG_TICK_COUNT)) {
-                delayNanos = Math.max(delayNanos, task.tickCount * TICK_NANOS);
+            if (task.ageNanos >= (task.isMeasured ? SLOW_NANOS : HUNG_NANOS)) {
+                delayNanos = Math.max(delayNanos, task.ageNanos);
                 fastWriteCount = 0;
             }
         }
@@ -118,16 +121,16 @@ public final class WriteMonitor {
         }
     }
 
-    /** Counts a tick for {@code task}, and returns whether it has ended. */
+    /** Returns whether {@code task} has ended, and then records its duration. */
     private boolean finishTask(Task task) {
-        long durationNanos = Math.min(task.durationNanos, ++task.tickCount * TICK_NANOS);
+        long durationNanos = Math.min(task.durationNanos, task.ageNanos);
         if (durationNanos < 0) {
             return false;
         }
         if (task.isMeasured) {
-            stalledTickCount = 0;
+            stallNanos = 0;
             meanLatencyNanos += (durationNanos - meanLatencyNanos) / LATENCY_SAMPLE_COUNT;
-            if (task.tickCount > SLOW_TICK_COUNT) {
+            if (task.ageNanos > SLOW_NANOS) {
                 delayNanos = durationNanos;
                 fastWriteCount = 0;
             } else if (isSlow() && ++fastWriteCount >= RECOVERY_WRITE_COUNT) {

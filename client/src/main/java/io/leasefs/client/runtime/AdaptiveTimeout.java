@@ -34,10 +34,6 @@ public final class AdaptiveTimeout {
         deviationNanos += (Math.abs(errorNanos) - deviationNanos) / sampleCount;
     }
 
-    public long getMeanNanos() {
-        return meanNanos;
-    }
-
     /** Returns the timeout, doubled {@code backoffCount} times, and at most 10 s. */
     public long getTimeoutNanos(int backoffCount) {
         long timeoutNanos = Math.max(minNanos, 2 * meanNanos + 4 * deviationNanos);

@@ -18,7 +18,6 @@ import java.util.function.LongSupplier;
 public final class SuspectList {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long FAILURE_SCORE = 1L << 32;
-    private static final long REPEATED_DELAY_SCORE = 3L * Protocols.REPLICA_COUNT;
 
     private record Suspicion(long score, long startNanos) {}
 
@@ -76,35 +75,6 @@ public final class SuspectList {
             }
             return score;
         }
-    }
-
-    /** Returns whether {@code server} has failed, or was the only late member three times without a response since. */
-    public boolean isRepeatedlyLate(ServerEndpoint server) {
-        return getScore(List.of(server)) >= REPEATED_DELAY_SCORE;
-    }
-
-    /** Returns those of {@code servers} that are repeatedly late, except failed ones, which may have responded since. */
-    public List<ServerEndpoint> findUnresponsiveServers(List<ServerEndpoint> servers) {
-        if (getScore(servers) < REPEATED_DELAY_SCORE) {
-            return List.of();
-        }
-        return servers.stream()
-                .filter(server -> isRepeatedlyLate(server) && getScore(List.of(server)) < FAILURE_SCORE)
-                .toList();
-    }
-
-    /** Returns the failed servers, and the late ones with more than half of the highest score. */
-    public synchronized List<Long> getStorageIds() {
-        removeExpired();
-        long maxDelayScore = suspicions.values().stream()
-                .mapToLong(Suspicion::score)
-                .filter(score -> score < FAILURE_SCORE)
-                .max()
-                .orElse(0);
-        return suspicions.entrySet().stream()
-                .filter(entry -> entry.getValue().score > maxDelayScore / 2)
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     private void setScore(long storageId, long score) {

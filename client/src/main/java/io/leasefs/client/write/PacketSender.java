@@ -25,6 +25,9 @@ final class PacketSender {
     /** Acknowledgements of fewer bytes, without a flush point, do not restart the wait. */
     private static final long MIN_PROGRESS_BYTES = 1 << 20;
 
+    /** A probe is nine messages, and a writer may have 33 reserves. */
+    private static final int MAX_PROBED_CANDIDATE_COUNT = 3;
+
     /** A chunk that is sent packets. */
     private static final class Receiver {
         final WriterChunk chunk;
@@ -57,12 +60,13 @@ final class PacketSender {
     private PipelineHealth health;
     private long waitStartNanos = NEVER;
     private long progressPosition;
+    private long lastFlushPoint;
     private boolean isBulkStream = true;
 
-    /** When the current probes of all open chunks began. They exist while the newest receiver is late. */
+    /** When the current probes began. They exist while the newest receiver is late. */
     private long probeStartNanos = NEVER;
 
-    /** When a hedge that has found no reserve is overdue. Before that, the answers may just be in transit. */
+    /** When a hedge that has found no reserve is overdue. While the late pipeline has not answered, the network may just be slow. */
     private long hedgeDeadlineNanos;
 
     PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Runnable hedgeObserver) {
@@ -70,6 +74,7 @@ final class PacketSender {
         this.group = group;
         this.chunks = chunks;
         this.window = window;
+        this.lastFlushPoint = window.getFlushedLength();
         this.health = group.getBulkHealth();
     }
 
@@ -141,11 +146,15 @@ final class PacketSender {
         boolean hasFlush = buffer.lastFlushPoint() > window.getFlushedLength();
         health = buffer.hasFlushed() ? ownHealth : health;
         isBulkStream = !buffer.hasFlushed();
+        if (buffer.lastFlushPoint() > lastFlushPoint && !chunks.listReserves().isEmpty()) {
+            long flushBytes = buffer.lastFlushPoint() - lastFlushPoint;
+            receivers.forEach(receiver -> receiver.chunk.avoidSplitFlush(buffer.lastFlushPoint(), flushBytes));
+        }
+        lastFlushPoint = buffer.lastFlushPoint();
         receivers.forEach(receiver -> sendToReceiver(receiver, hasFlush));
         retireSpentReceivers();
         if (receivers.isEmpty() && !window.isEmpty()) {
             startBestReserve(window.getAcknowledgedPosition(), hasFlush, nowNanos);
-            probeStartNanos = NEVER;
         }
         WriterChunk activeChunk = getActiveChunk();
         if (activeChunk == null || !(hasFlush || isPushingBack(activeChunk, buffer))) {
@@ -201,6 +210,7 @@ final class PacketSender {
         chunk.startReceiving(position, window.getStartOffset(position));
         sendToReceiver(receiver, hasFlush);
         receiver.racePosition = Math.max(chunk.getSentPosition(), position + 1);
+        probeStartNanos = NEVER;
         receivers.add(receiver);
         receivers.sort(Comparator.comparingInt(element -> element.chunk.getIndex()));
         chunks.retireChunksBefore(receivers.get(0).chunk);
@@ -210,7 +220,11 @@ final class PacketSender {
         Receiver winner = receivers.get(winnerIndex);
         if (waitStartNanos != NEVER) {
             long waitNanos = nowNanos - Math.max(waitStartNanos, winner.startNanos);
-            if (health.recordCommit(group.getLoop().getEventLoop().getNanoTime(), waitNanos, winner.windowPosition - progressPosition) || receivers.size() > 1) {
+            if (health.recordCommit(
+                            group.getLoop().getEventLoop().getNanoTime(),
+                            waitNanos,
+                            winner.windowPosition - progressPosition)
+                    || receivers.size() > 1) {
                 winner.chunk.clearSuspects(Cause.DISK);
             }
             // The winner's probe and commit took longer than any answer of a working member.
@@ -234,9 +248,13 @@ final class PacketSender {
         long startNanos = Math.max(waitStartNanos, newest.startNanos);
         long dueNanos = startNanos
                 + health.computeDelayNanos(new PipelineHealth.Wait(
-                        hedgeCount, newest.chunk.getSentPosition() - newest.windowPosition, isFlush, hasSuspect, isLeaderAbsent));
-        if (nowNanos < dueNanos) {
-            probeStartNanos = NEVER;
+                        hedgeCount,
+                        newest.chunk.getSentPosition() - newest.windowPosition,
+                        isFlush,
+                        hasSuspect,
+                        isLeaderAbsent));
+        // A receiver stays late when its suspect is cleared. Otherwise each answer could start another probe.
+        if (nowNanos < dueNanos && probeStartNanos == NEVER) {
             return dueNanos;
         }
         // Probes must not add to an overload, so the wait at least doubles from one to the next.
@@ -260,6 +278,9 @@ final class PacketSender {
     private @Nullable WriterChunk findHedgeTarget(WriterChunk lateChunk, boolean hasSuspect, long nowNanos) {
         long overdueNanos = nowNanos - health.getProbeTimeoutNanos();
         PipelineProbe probe = lateChunk.probePipeline(probeStartNanos, nowNanos);
+        if (probe.isAnswered()) {
+            hedgeDeadlineNanos = Math.min(hedgeDeadlineNanos, nowNanos);
+        }
         if (probe.isAnswered() && !hasSuspect) {
             probe.findLaggingMembers()
                     .forEach(index -> group.getSuspects()
@@ -269,12 +290,17 @@ final class PacketSender {
         boolean isCauseKnown = probe.isAnswered() || probe.getSendNanos() <= overdueNanos;
         Set<Long> suspectIds = getSuspectIds(nowNanos);
         List<WriterChunk> reserves = chunks.listReserves();
-        int index = PipelineHealth.chooseReserve(reserves.stream()
-                .map(chunk -> new PipelineHealth.Reserve(
-                        chunk.hasAnyMember(suspectIds),
-                        chunk.probePipeline(probeStartNanos, nowNanos).isAnswered(),
-                        !isCauseKnown && chunk.hasAnyMember(lateChunk.getMemberIds())))
-                .toList());
+        var states = new ArrayList<PipelineHealth.Reserve>();
+        int candidateCount = 0;
+        for (int index = 0; index < reserves.size() && candidateCount < MAX_PROBED_CANDIDATE_COUNT; index++) {
+            WriterChunk chunk = reserves.get(index);
+            candidateCount += chunk.hasAnyMember(suspectIds) ? 0 : 1;
+            states.add(new PipelineHealth.Reserve(
+                    chunk.hasAnyMember(suspectIds),
+                    chunk.probePipeline(probeStartNanos, nowNanos).isAnswered(),
+                    !isCauseKnown && chunk.hasAnyMember(lateChunk.getMemberIds())));
+        }
+        int index = PipelineHealth.chooseReserve(states);
         return index == PipelineHealth.NO_RESERVE ? null : reserves.get(index);
     }
 }

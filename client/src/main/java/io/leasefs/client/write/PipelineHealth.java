@@ -8,7 +8,8 @@ import java.util.List;
  * Decides when a pipeline is late, and which reserved chunk then receives the hedge. It performs no I/O and reads no
  * clock. journal/hedged-flush.md has the measurements behind the constants.
  *
- * <p>The hedge delay is 1.5 times a decaying maximum of the times that winning pipelines took. A fault that a hedge
+ * <p>The hedge delay follows 1.5 times the time that winning pipelines took, quickly upward and slowly downward.
+ * A fault that a hedge
  * escapes therefore does not raise it, while an overload of the whole cluster does, which ends the hedging.
  */
 final class PipelineHealth {
@@ -20,6 +21,8 @@ final class PipelineHealth {
 
     /** The ratio between the hedge delay and each of its shorter and longer variants. */
     private static final int DELAY_FACTOR = 4;
+
+    private static final double HEDGE_BACKOFF_FACTOR = 1.5;
 
     /** A pipeline is also allowed the time that its bytes in flight take at 100 MB/s. */
     private static final long NANOS_PER_BYTE = 10;
@@ -52,8 +55,9 @@ final class PipelineHealth {
         boolean isPrompt = latencyNanos < delayNanos;
         long sampleNanos = Longs.constrainToRange(
                 latencyNanos * 3 / 2, MIN_DELAY_NANOS, Math.min(DELAY_FACTOR * delayNanos, MAX_DELAY_NANOS));
-        double retainedShare = StrictMath.exp(-Math.abs(nowNanos - lastCommitNanos) / DECAY_NANOS);
-        delayNanos = sampleNanos + (long) (Math.max(0, delayNanos - sampleNanos) * retainedShare);
+        double retainedShare =
+                sampleNanos > delayNanos ? 0.5 : StrictMath.exp(-Math.abs(nowNanos - lastCommitNanos) / DECAY_NANOS);
+        delayNanos = sampleNanos + (long) ((delayNanos - sampleNanos) * retainedShare);
         lastCommitNanos = nowNanos;
         return isPrompt;
     }
@@ -61,11 +65,11 @@ final class PipelineHealth {
     /** Returns how long the newest pipeline may take before it is late. */
     long computeDelayNanos(Wait wait) {
         long nanos = wait.isFlush ? delayNanos : delayNanos * DELAY_FACTOR;
-        if (wait.hedgeCount == 0 && wait.hasSuspect) {
+        nanos = (long) (nanos * StrictMath.pow(HEDGE_BACKOFF_FACTOR, wait.hedgeCount));
+        if (wait.hasSuspect) {
             return nanos / DELAY_FACTOR;
         }
-        int doublingCount = wait.hedgeCount == 0 ? (wait.isLeaderAbsent ? 1 : 0) : Math.min(wait.hedgeCount - 1, 16);
-        return (nanos << doublingCount) + wait.byteCount * NANOS_PER_BYTE;
+        return nanos * (wait.isLeaderAbsent ? 2 : 1) + wait.byteCount * NANOS_PER_BYTE;
     }
 
     /** Returns after how long the first member that has not answered a probe is a suspect. */

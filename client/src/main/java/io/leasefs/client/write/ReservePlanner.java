@@ -69,7 +69,6 @@ final class ReservePlanner {
     private double sampleNanos;
     private long replacementNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
-    private int postponedCount;
 
     ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
@@ -91,9 +90,7 @@ final class ReservePlanner {
     void recordLoss(long nowNanos) {
         if (replacementNanos <= nowNanos) {
             replacementNanos = nowNanos + random.nextLong(MAX_POSTPONEMENT_NANOS);
-            postponedCount = 0;
         }
-        postponedCount++;
     }
 
     Decision decideCreation(State state, long nowNanos) {
@@ -106,7 +103,7 @@ final class ReservePlanner {
             long expectedBytes = (long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes);
             int fullCount = Math.max(MIN_RESERVE_COUNT, countChunks(expectedBytes) + 1);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
-            int missingCount = isPostponed ? Math.min(postponedCount, fullCount / 2) : 0;
+            int missingCount = isPostponed ? fullCount / 2 : 0;
             int activeCount = reserveCount == state.chunks.size() ? 1 : 0;
             requiredCount = Math.max(requiredCount, fullCount - missingCount + activeCount);
             recheckNanos = isPostponed ? replacementNanos : recheckNanos;

@@ -103,6 +103,16 @@ final class WriterChunk implements WriteStream.Listener {
         return limitOffset;
     }
 
+    /**
+     * Ends the chunk at {@code flushPoint} if another flush of {@code flushBytes} would not fit. A flush across two chunks
+     * waits for their syncs one after the other. It gives up at most a quarter of the chunk.
+     */
+    void avoidSplitFlush(long flushPoint, long flushBytes) {
+        if (flushPoint + flushBytes > limitOffset && flushBytes <= replica.getCapacityBytes() / 4) {
+            limitOffset = Math.min(limitOffset, flushPoint);
+        }
+    }
+
     long getSentPosition() {
         return sentPosition;
     }

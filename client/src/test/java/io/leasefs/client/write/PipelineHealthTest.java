@@ -25,9 +25,9 @@ class PipelineHealthTest {
         reserve cannot be replaced    | 0      | 0       | true  | false   | true      | 160
         suspect without a leader      | 0      | 0       | true  | true    | true      | 20
         bulk write                    | 0      | 0       | false | false   | false     | 320
-        first hedge                   | 1      | 1000    | true  | true    | false     | 80
-        first hedge with a backlog    | 1      | 8000000 | true  | false   | false     | 160
-        third hedge                   | 3      | 0       | true  | false   | false     | 320
+        first hedge                   | 1      | 0       | true  | false   | false     | 120
+        first hedge with a suspect    | 1      | 0       | true  | true    | false     | 30
+        third hedge                   | 3      | 0       | true  | false   | false     | 270
         """)
     void computesDelay(
             String name,
@@ -46,11 +46,11 @@ class PipelineHealthTest {
     @CsvSource(delimiter = '|', textBlock = """
         # case                          | one commit per second, in ms | delay
         fast disks keep the minimum     | 2 2 2                        | 80
-        hard disks raise it             | 40 70                        | 105
-        one outage raises it fourfold   | 9000                         | 320
-        an overload is followed at once | 600 600                      | 900
-        a peak decays                   | 200 2 2 2 2 2 2              | 160
-        it is bounded                   | 9000 9000 9000 9000 9000     | 10000
+        hard disks raise it             | 40 70                        | 92
+        one outage raises it little     | 9000                         | 200
+        an overload is followed soon    | 600 600 600                  | 700
+        a peak decays                   | 200 2 2 2 2 2 2              | 120
+        it is bounded                   | 9000 9000 9000 9000 9000 9000 9000 | 9140
         """)
     void adaptsDelay(String name, String commitMillis, long expectedMillis) {
         long nowNanos = 0;

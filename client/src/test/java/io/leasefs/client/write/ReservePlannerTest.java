@@ -63,7 +63,7 @@ class ReservePlannerTest {
         12500000           | 0                        | 0      | 31
         900000000          | 0                        | 0      | 33
         37500              | 0                        | 2      | 1
-        12500000           | 0                        | 1      | 30
+        12500000           | 0                        | 1      | 16
         12500000           | 0                        | 20     | 16
         """)
     void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
@@ -92,7 +92,8 @@ class ReservePlannerTest {
             planner.recordFlush(stallNanos + index * 50_000_000L, CHUNK_BYTES + index * 250_000L);
         }
 
-        assertThat(planner.decideCreation(createState("*123 456 123", 0, true, false), stallNanos).action())
+        assertThat(planner.decideCreation(createState("*123 456 123", 0, true, false), stallNanos)
+                        .action())
                 .isEqualTo(Action.NONE);
     }
 

@@ -160,6 +160,37 @@ class WriterTest extends SimulatedClientFixture {
     }
 
     @Test
+    void endsChunkAtFlushPointIfNextFlushWouldNotFit() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+
+        for (int flushIndex = 0; flushIndex < 7; flushIndex++) {
+            flushNext(writer, 10_000);
+        }
+        cluster.waitForResult(writer.close());
+
+        assertThat(cluster.getFile(PATH).extents().getEndOffset(0)).isEqualTo(61_000);
+        assertContent(PATH, 71_000);
+    }
+
+    @Test
+    void usesFormerSuspectIfNoOtherPipelineAvoidsStalledDisk() throws IOException {
+        cluster.getChunkServers().subList(0, 2).forEach(SimulatedNode::crashProcess);
+        cluster.runFor(Duration.ofSeconds(5));
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        cluster.runFor(Duration.ofSeconds(5));
+        var firstDisk = cluster.getPipeline(PATH).get(0).getDisks().getFirst();
+        firstDisk.stallFor(Duration.ofMillis(120));
+        flushNext(writer, 1000);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.getPipeline(PATH).get(0).getDisks().getFirst().stallFor(Duration.ofHours(1));
+        writeNext(writer, 1000);
+        cluster.waitUntil(writer.flush()::isDone, Duration.ofSeconds(1));
+
+        assertContent(PATH, 3000);
+    }
+
+    @Test
     void slowClusterCausesFewSwitches() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         cluster.getChunkServers()

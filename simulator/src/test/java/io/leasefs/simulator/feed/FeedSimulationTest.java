@@ -1,0 +1,28 @@
+package io.leasefs.simulator.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All times are simulated, so the limits do not depend on the machine. */
+class FeedSimulationTest {
+    @ParameterizedTest
+    @CsvSource({
+        "NONE, 150",
+        "RACK_CUT_OFF, 250",
+        "SLOW_DISK, 250",
+        "TWO_SLOW_DISKS, 400",
+        "PACKET_LOSS, 250",
+        "ROLL_OVER, 400",
+        "ROLL_OVER_LEADER_PAUSED, 800",
+        "NO_LEADER, 150"
+    })
+    void boundsWorstFlushWaitAndResentBytes(FeedFault fault, long maxWaitMillis) {
+        FeedSimulation.Result result = FeedSimulation.runSimulation(1, 12, 1, fault);
+
+        assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
+        assertThat((double) result.storedBytes / result.writtenBytes).isBetween(2.9, 3.3);
+    }
+}
