@@ -148,7 +148,7 @@ On the 20 machines, the same kill of 24 servers then held flushes for 995 ms, in
 
 A repetition on 225 machines was planned, but that many were not available. The run used 80 of four cores, which is 7.8
 servers per core instead of 6, with half of the bytes and chunk size, and a partition of 10 s. So it is no exact
-comparison with runs B and C. [docs/performance.md](../docs/performance.md#many-machines) has its figures. The wait
+comparison with runs B and C. [The first release](figures-of-the-first-release.md#many-machines) has its figures. The wait
 during repair fell from 11 s to 569 ms; the shares of the repair window and of the successors in that are unknown.
 
 - **The partition.** Its start cost 1,065 ms, as before, and its end 1,483 ms. The partition ended just as the
@@ -186,6 +186,6 @@ throughput windows had passed. The faults, which were to be scheduled once the l
 the machine time ran out before the output was collected. A next attempt should schedule the start, the faults, the
 collection and the release of the machines as one step.
 
-What remains is in [docs/performance.md](../docs/performance.md#many-machines): two generators, one history, and a last
+What remains is in [The first release](figures-of-the-first-release.md#many-machines): two generators, one history, and a last
 status with 975 live servers and no missing or under-replicated chunk. That status showed term 2. Whether the second
 election happened at the start or under load is unknown.

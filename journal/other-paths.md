@@ -27,7 +27,7 @@ Milliseconds, alternately three times, with about two cores stolen:
   command waited for a leader until its timeout; a test now runs the training.
 - **What remains:** the JVM leaves picocli's classes out of the cache, probably for their old class file version. They
   are most of the 200 classes still loaded from jars, and `--version` gains nothing measurable.
-- **Beside HDFS** ([figures](../docs/performance.md#other-paths)) the commands are 1.4 to 2.7 times as fast, so nothing more
+- **Beside HDFS** ([figures](figures-of-the-first-release.md#other-paths)) the commands are 1.4 to 2.7 times as fast, so nothing more
   was changed. In a class initialization log of one `stat`, picocli accounts for up to half of the time, and no step
   of the client stands out. The worst of these paths relative to HDFS is [sixteen cached streams](read-path.md#sixteen-streams).
 
