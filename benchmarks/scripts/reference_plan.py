@@ -9,7 +9,7 @@ FEEDS_PER_SERVER = 3.6
 FEED_BYTES_PER_SECOND = 1_010_000
 SERVERS_PER_EXPORT = 12
 DATA_SET_MIB = 512
-LOAD_LAUNCH_SECONDS = 10
+FEEDS_PER_THREAD = 150
 WARM_UP_SECONDS = 20
 CHUNK_KIB = 64 << 10
 # With these a chunk server needs about 160 MiB, and little time for compilation.
@@ -121,10 +121,11 @@ class Plan:
         ]
 
     def create_feed_load(self, index: int) -> dict[str, Any]:
+        thread_count = max(2, self.get_feed_count() // len(self.generator_hosts) // FEEDS_PER_THREAD)
         roll_over_periods = [period for period in self.list_periods() if SCENARIOS[period["name"]].rolls_over]
         return self.create_load(
             self.generator_hosts[index],
-            f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads 2 --time-series feeds.csv",
+            f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads {thread_count} --time-series feeds.csv",
             f"--rate-scale {self.rate_scale}",
             f"--generators {len(self.generator_hosts)} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
             *(f"--roll-over {period['start_seconds']}s" for period in roll_over_periods),
@@ -154,7 +155,7 @@ class Plan:
         return {
             "name": "feeds",
             "hosts": [host],
-            "launch_seconds": LOAD_LAUNCH_SECONDS,
+            "launch_seconds": self.prepare_seconds // 3,
             "start_seconds": self.prepare_seconds,
             "warm_up_seconds": WARM_UP_SECONDS,
             "command": "exec leasefs bench feeds --config $LEASEFS_CONFIG --json --start-time {start_time} --wait-log waits.csv"
