@@ -48,7 +48,7 @@ election makes 9,000 clients reconnect. The timeout is now twice the longest rec
 350 ms, so a starved group behaves as before. Followers then time out at different moments, and JRaft refuses the earlier
 one's pre-vote, so the watchdog repeats it four times at intervals of 40 ms.
 
-From the signal to the new leader took 260 to 375 ms in nine failovers. In about ten minutes of load, each election
+From the signal to the new leader took 260 to 375 ms in eight failovers. In about ten minutes of load, each election
 followed a fault or a command.
 
 ## The first leadership of a process

@@ -2,6 +2,7 @@ package io.leasefs.gateway;
 
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.http.HttpServer;
 import io.leasefs.protocol.config.Units;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.leasefs.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
 import io.leasefs.gateway.s3.S3Handler;
 import io.leasefs.gateway.upload.EditConditions;

@@ -6,7 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
-import io.leasefs.gateway.RequestAdmission;
+import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.ContentTypes;
 import io.leasefs.gateway.download.DownloadHandler;
 import io.leasefs.gateway.download.RangeSender;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ModuleBoundaryTest {
     private static final JavaClasses PRODUCT_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .withImportOption(location -> !location.contains("-tests.jar"))
+            .withImportOption(location -> !location.contains("-tests.jar") && !location.contains("/shaded/"))
             .importPackages(
                     "io.leasefs.protocol",
                     "io.leasefs.client",

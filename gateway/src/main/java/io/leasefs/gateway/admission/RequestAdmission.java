@@ -1,4 +1,4 @@
-package io.leasefs.gateway;
+package io.leasefs.gateway.admission;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Monitor;
@@ -24,7 +24,7 @@ public final class RequestAdmission {
     private volatile boolean isDraining;
     private volatile boolean wasReadinessChecked;
 
-    RequestAdmission(int maxDownloadCount) {
+    public RequestAdmission(int maxDownloadCount) {
         this.maxDownloadCount = maxDownloadCount;
         this.downloadPermits = new Semaphore(maxDownloadCount);
     }
@@ -55,7 +55,7 @@ public final class RequestAdmission {
         }
     }
 
-    void runUpload(HttpExchange exchange, HttpServer.RequestHandler handler) throws IOException {
+    public void runUpload(HttpExchange exchange, HttpServer.RequestHandler handler) throws IOException {
         addUploads(1);
         try {
             handler.handleRequest(exchange);
@@ -68,7 +68,7 @@ public final class RequestAdmission {
      * Turns unready, and returns whether the uploads ended within {@code timeout}. New requests are still served, because
      * ffmpeg would not notice the refusal of a short segment.
      */
-    boolean drainUploads(Duration timeout) {
+    public boolean drainUploads(Duration timeout) {
         isDraining = true;
         Duration noticeTime = wasReadinessChecked ? Comparators.min(timeout, READINESS_NOTICE_TIME) : Duration.ZERO;
         Uninterruptibles.sleepUninterruptibly(noticeTime);
