@@ -56,6 +56,7 @@ public final class DownloadHandler {
                     exchange,
                     client,
                     path,
+                    options instanceof ReadOptions.Prefix,
                     input -> sendFile(exchange, ContentTypes.getContentType(path), input, options));
             return true;
         } catch (LeaseFsException error) {
@@ -69,9 +70,15 @@ public final class DownloadHandler {
     /** Opens {@code path} again if its file is deleted before the response starts, because another may have replaced it. */
     public void sendCurrentFile(HttpExchange exchange, LeaseFsClient client, String path, FileSender sender)
             throws IOException {
+        sendCurrentFile(exchange, client, path, false, sender);
+    }
+
+    private void sendCurrentFile(
+            HttpExchange exchange, LeaseFsClient client, String path, boolean isPrefix, FileSender sender)
+            throws IOException {
         long deletedFileId = -1;
         while (true) {
-            LeaseFsInputStream input = client.openFile(path);
+            LeaseFsInputStream input = isPrefix ? client.openPrefix(path) : client.openFile(path);
             long fileId = input.getFileId();
             try (input) {
                 sender.sendFile(input);
@@ -89,7 +96,7 @@ public final class DownloadHandler {
     private void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
         switch (options) {
-            case ReadOptions.Plain() -> RangeSender.sendFile(exchange, contentType, input);
+            case ReadOptions.Plain(), ReadOptions.Prefix() -> RangeSender.sendFile(exchange, contentType, input);
             case ReadOptions.FollowFromOffset(long offset) ->
                 followSender.followFile(exchange, contentType, input, offset);
             case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);

@@ -5,6 +5,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,9 @@ final class FollowSender {
 
     void followFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, long offset)
             throws IOException {
-        long fileLength = input.getLength();
+        boolean needsLength =
+                offset > input.getKnownLength() || !Set.of("", "bytes=0-").contains(exchange.getHeaderList("Range"));
+        long fileLength = needsLength ? input.resolveLength() : input.getKnownLength();
         if (offset > fileLength) {
             throw RangeSender.createRangeError(exchange, fileLength);
         }

@@ -25,9 +25,9 @@ final class Mp4Sender {
     /** Sends the file with a segment index after its header, or unchanged if it cannot have one. */
     void sendIndexedFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, OptionalLong pinnedLength)
             throws IOException {
-        long length = pinnedLength.orElse(input.getLength());
-        if (length > input.getLength()) {
-            throw RangeSender.createRangeError(exchange, input.getLength());
+        long length = pinnedLength.orElse(input.resolveLength());
+        if (length > input.resolveLength()) {
+            throw RangeSender.createRangeError(exchange, input.resolveLength());
         }
         if (pinnedLength.isEmpty() && input.isFileOpen()) {
             // The index grows with the file and shifts every offset, so all requests of a player must name one length.
@@ -56,7 +56,7 @@ final class Mp4Sender {
 
     /** Sends the header, and follows the file from the last key frame at or before {@code startSeconds}. */
     void followFromTime(HttpExchange exchange, LeaseFsInputStream input, double startSeconds) throws IOException {
-        Mp4Index index = indexer.findIndex(input.getFileId(), input.getLength(), input::read)
+        Mp4Index index = indexer.findIndex(input.getFileId(), input.resolveLength(), input::read)
                 .orElseThrow(
                         () -> new HttpStatusException(
                                 HttpStatus.BAD_REQUEST_400,

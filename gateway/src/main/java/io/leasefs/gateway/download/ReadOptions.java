@@ -6,6 +6,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** What the query parameters of a GET or HEAD request ask for. */
@@ -14,8 +15,12 @@ sealed interface ReadOptions {
     String OFFSET = "offset";
     String START = "start";
     String INDEXED = "indexed";
+    String PREFIX = "prefix";
 
     record Plain() implements ReadOptions {}
+
+    /** Like {@link Plain}, but ends at the proven length instead of waiting for an unknown end. */
+    record Prefix() implements ReadOptions {}
 
     record FollowFromOffset(long offset) implements ReadOptions {}
 
@@ -24,7 +29,13 @@ sealed interface ReadOptions {
     record Indexed(OptionalLong length) implements ReadOptions {}
 
     static ReadOptions parseRequest(HttpExchange exchange) throws HttpStatusException {
-        Map<String, String> parameters = exchange.getParameters(FOLLOW, OFFSET, START, INDEXED);
+        Map<String, String> parameters = exchange.getParameters(FOLLOW, OFFSET, START, INDEXED, PREFIX);
+        if (parameters.containsKey(PREFIX)) {
+            if (parameters.size() > 1 || !Set.of("", "true", "1").contains(parameters.get(PREFIX))) {
+                throw createError(PREFIX, "must be empty or true, and the only one");
+            }
+            return new Prefix();
+        }
         boolean shouldFollow = switch (parameters.getOrDefault(FOLLOW, "false")) {
             case "", "true", "1" -> true;
             case "false", "0" -> false;

@@ -171,8 +171,8 @@ final class FileRecovery {
     Alert describeWait(String path) {
         // An operator may paste the command into a shell.
         String argument = path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
-        String acceptLoss =
-                "`leasefs admin accept-data-loss " + argument + "` closes the file with the available bytes.";
+        String acceptLoss = "`leasefs admin accept-data-loss " + argument
+                + "` closes the file with the available bytes, and `--dry-run` shows how many. `leasefs cat --prefix` reads the proven ones meanwhile.";
         return switch (requireNonNull(decision)) {
             case AwaitMembers(int chunkIndex) ->
                 createAlert(

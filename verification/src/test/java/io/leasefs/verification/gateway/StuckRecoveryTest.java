@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,10 +111,19 @@ class StuckRecoveryTest {
     void gatewayServesProvenRangeAndPrefix() throws Exception {
         HttpResponse<byte[]> range =
                 gateway.sendRequest(gateway.createRequest(PATH).header("Range", "bytes=10-99"));
+        HttpResponse<byte[]> prefix = gateway.getPath(PATH + "?prefix");
 
         assertThat(range.statusCode()).isEqualTo(206);
         assertThat(GatewayFixture.getHeader(range, "Content-Range")).isEqualTo("bytes 10-99/*");
         assertThat(range.body()).isEqualTo(CONTENT.generateBytes(10, 90));
+        assertThat(prefix.body()).isEqualTo(provenBytes);
+        assertThat(GatewayFixture.getHeader(prefix, "LeaseFS-Length-Is-Lower-Bound"))
+                .isEqualTo("true");
+        try (InputStream body = gateway.http
+                .send(gateway.createRequest(PATH + "?follow").build(), BodyHandlers.ofInputStream())
+                .body()) {
+            assertThat(body.readNBytes(provenBytes.length)).isEqualTo(provenBytes);
+        }
     }
 
     @Test
