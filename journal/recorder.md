@@ -51,6 +51,11 @@ A wrong guess: ffmpeg starts a Matroska cluster at every key frame. It does not 
 500 kbit/s that held for four key frames in a row. The frame count showed it as one unplayable file in six. Such a cluster's size
 is now rewritten as unknown, so that a file can end inside it.
 
+A second wrong guess: the time between reading the pipe and writing the spool is too short to matter. On a busy machine, one
+SIGKILL in about 15 fell into it, and cost 40 frames: those in the lost read, and the rest of their group of pictures. `splice`
+moves the bytes in one system call, which takes from the pipe only what it has written. A test that kills a busy recorder four
+times failed before the change.
+
 ## Memory
 
 One recorder of 8 Mbit/s over TLS, after 22 s, on a shared machine (MB; each row includes the ones above it):

@@ -19,6 +19,7 @@ final class SegmentScanner implements SplitListener {
     private static final int READ_BYTES = 64 << 10;
 
     private final BoundaryScanner scanner = new BoundaryScanner(this);
+    private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
     private final long streamStartOffset;
     private final List<EntryPoint> entryPoints = new ArrayList<>();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
@@ -57,17 +58,16 @@ final class SegmentScanner implements SplitListener {
                 .build();
     }
 
-    void scanBytes(ByteBuffer bytes) {
-        scanner.scanBytes(bytes);
-        offset += bytes.remaining();
-    }
-
     /** Scans some of the bytes that {@code log} has beyond the scanned ones, and returns false if there are none. */
     boolean scanStoredBytes(SpoolLog log) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(log.getEndOffset() - offset, 0, READ_BYTES));
-        log.readBytes(offset, bytes);
-        scanBytes(bytes.flip());
-        return bytes.hasRemaining();
+        scanner.scanBytes(readUnscannedBytes(log));
+        offset += buffer.remaining();
+        return buffer.hasRemaining();
+    }
+
+    /** Returns the end of the scanned bytes. */
+    long getOffset() {
+        return offset;
     }
 
     List<EntryPoint> drainEntryPoints() {
@@ -96,8 +96,14 @@ final class SegmentScanner implements SplitListener {
         return scanner.isTruncated();
     }
 
-    boolean isContinuedBy(ByteBuffer bytes) {
-        return scanner.isContinuedBy(bytes);
+    /** Returns whether the unscanned bytes of {@code log} belong to the scanned stream. */
+    boolean isContinued(SpoolLog log) throws IOException {
+        return scanner.isContinuedBy(readUnscannedBytes(log));
+    }
+
+    private ByteBuffer readUnscannedBytes(SpoolLog log) throws IOException {
+        log.readBytes(offset, buffer.clear().limit(Math.clamp(log.getEndOffset() - offset, 0, READ_BYTES)));
+        return buffer.flip();
     }
 
     @Override

@@ -58,13 +58,20 @@ final class SpoolLog {
         return endOffset - Objects.requireNonNullElse(fileOffsets.ceiling(0L), endOffset);
     }
 
-    /** Appends the remaining bytes of {@code source}. After a failure, a retry overwrites what was written. */
+    /** Appends and consumes the remaining bytes of {@code source}. After a failure, a retry overwrites what was written. */
     synchronized void appendBytes(ByteBuffer source) throws IOException {
-        if (fileOffsets.isEmpty() || endOffset - fileOffsets.last() >= fileBytes) {
-            fileOffsets.add(endOffset);
-        }
+        prepareLastFile();
         writeBytes(endOffset, source.duplicate());
         endOffset += source.remaining();
+        source.position(source.limit());
+    }
+
+    /** Appends what {@link StdinSplicer#moveBytes} can, and returns whether that was anything. */
+    synchronized boolean appendFromStdin(int maxByteCount) throws IOException {
+        long fileOffset = prepareLastFile();
+        int byteCount = StdinSplicer.moveBytes(getFile(fileOffset), endOffset - fileOffset, maxByteCount);
+        endOffset += Math.max(0, byteCount);
+        return byteCount > 0;
     }
 
     void writeBytes(long offset, ByteBuffer source) throws IOException {
@@ -107,16 +114,21 @@ final class SpoolLog {
         }
     }
 
+    private long prepareLastFile() throws IOException {
+        if (fileOffsets.isEmpty() || endOffset - fileOffsets.last() >= fileBytes) {
+            Files.createFile(getFile(endOffset), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            fileOffsets.add(endOffset);
+        }
+        return fileOffsets.last();
+    }
+
     private void transferBytes(long offset, ByteBuffer buffer, boolean isWrite) throws IOException {
         for (long position = offset; buffer.hasRemaining(); ) {
             long fileOffset = Objects.requireNonNull(fileOffsets.floor(position));
             long nextFileOffset = Objects.requireNonNullElse(fileOffsets.higher(position), Long.MAX_VALUE);
             ByteBuffer part =
                     buffer.slice(buffer.position(), (int) Math.min(buffer.remaining(), nextFileOffset - position));
-            try (FileChannel channel = FileChannel.open(
-                    getFile(fileOffset),
-                    isWrite ? Set.of(CREATE, WRITE) : Set.of(READ),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            try (FileChannel channel = FileChannel.open(getFile(fileOffset), isWrite ? WRITE : READ)) {
                 int byteCount = isWrite
                         ? channel.write(part, position - fileOffset)
                         : channel.read(part, position - fileOffset);

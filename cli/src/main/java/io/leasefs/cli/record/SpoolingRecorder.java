@@ -5,7 +5,6 @@ import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.protocol.config.Units;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.util.Objects;
@@ -34,6 +33,7 @@ final class SpoolingRecorder {
     private final StreamSplitter splitter;
     private volatile long lastProgressNanoTime = System.nanoTime();
     private volatile boolean isStopRequested;
+    private volatile boolean isAborted;
     private long lastSyncNanoTime = System.nanoTime();
     private boolean isOutageReported;
     private volatile String lastSpoolProblem = "";
@@ -64,13 +64,10 @@ final class SpoolingRecorder {
             while (!uploader.isDone()) {
                 Uninterruptibles.sleepUninterruptibly(TICK);
                 runTimers(reader.isDone());
-                if (splitter.isStopped()) {
-                    input.close();
-                }
             }
             getResult(uploader);
         } catch (IOException error) {
-            input.close();
+            isAborted = true;
             throw describeRemainder(error);
         }
         spool.deleteIfEmpty();
@@ -86,13 +83,16 @@ final class SpoolingRecorder {
     private long copyInput() throws IOException, InterruptedException {
         ByteBuffer buffer = ByteBuffer.allocateDirect(READ_BYTES);
         try {
-            while (waitForSpace() && input.read(buffer.clear()) >= 0) {
-                storeBytes(buffer.flip());
-            }
-        } catch (ClosedChannelException _) {
-            if (!splitter.isStopped()) {
-                // The upload has failed. The segment stays open, so that a restart can continue the stream.
-                return 0;
+            boolean hasEnded = false;
+            while (!hasEnded && waitForSpace()) {
+                if (isAborted) {
+                    // The segment stays open, so that a restart can continue the stream.
+                    return 0;
+                }
+                if (StdinSplicer.waitForInput(TICK) && !spliceBytes()) {
+                    hasEnded = input.read(buffer.clear()) < 0;
+                    storeBytes(buffer.flip());
+                }
             }
         } catch (IOException error) {
             splitter.endInput(false);
@@ -115,11 +115,21 @@ final class SpoolingRecorder {
         return !splitter.isStopped();
     }
 
+    /** Returns false if stdin must be read. After a failure the timers repeat what remains to be done. */
+    private boolean spliceBytes() throws InterruptedException {
+        try {
+            return splitter.addBytesFromStdin(READ_BYTES);
+        } catch (IOException error) {
+            reportWriteFailure(error);
+            Thread.sleep(TICK);
+            return true;
+        }
+    }
+
     private void storeBytes(ByteBuffer bytes) throws InterruptedException {
-        while (true) {
+        while (bytes.hasRemaining()) {
             try {
                 splitter.addBytes(bytes);
-                return;
             } catch (IOException error) {
                 reportWriteFailure(error);
                 Thread.sleep(TICK);

@@ -67,27 +67,24 @@ final class StreamSplitter {
 
     /** Stores the remaining bytes of {@code bytes}. If that fails, they are not consumed, and a retry continues. */
     synchronized void addBytes(ByteBuffer bytes) throws IOException {
-        if (bytes.hasRemaining()) {
-            LiveStream live = selectStream(bytes);
-            spool.saveIndexIfStale();
-            spool.getLog().appendBytes(bytes);
-            live.scanner.scanBytes(bytes);
-            bytes.position(bytes.limit());
-        }
-        if (stream != null) {
-            handleScanResults(stream);
-            schedule.recordInput(stream.scanner.getBoundary(), monotonicMillis.getAsLong());
-            runTimers();
-        }
+        prepareSegment();
+        spool.getLog().appendBytes(bytes);
+        runTimers();
     }
 
-    /** Sets a flush target or completes a stop, if either is due. */
+    /** Stores some of the bytes that a pipe on stdin has, and returns false if it stored none. */
+    synchronized boolean addBytesFromStdin(int maxByteCount) throws IOException {
+        prepareSegment();
+        boolean hasAdded = spool.getLog().appendFromStdin(maxByteCount);
+        runTimers();
+        return hasAdded;
+    }
+
+    /** Scans the new bytes, and sets a flush target or completes a stop if either is due. A retry repeats nothing. */
     synchronized void runTimers() throws IOException {
         long nowMillis = monotonicMillis.getAsLong();
+        scanNewBytes(nowMillis);
         LiveStream live = stream;
-        if (live != null) {
-            live.scanner.applyReplacements(spool.getLog());
-        }
         if (stopDeadlineMillis != Long.MAX_VALUE
                 && !isStopped
                 && (live == null
@@ -133,8 +130,10 @@ final class StreamSplitter {
      */
     synchronized long endInput(boolean isComplete) throws IOException {
         long discardedBytes = 0;
+        scanNewBytes(monotonicMillis.getAsLong());
         if (!isStopped && stream != null) {
             discardedBytes = endStream(stream, isComplete && !stream.isRestored);
+            stream = null;
         }
         isStopped = true;
         spool.closeInput();
@@ -142,25 +141,47 @@ final class StreamSplitter {
         return discardedBytes;
     }
 
-    private LiveStream selectStream(ByteBuffer bytes) throws IOException {
+    /** The index must have a segment for the next bytes before they leave the input. */
+    private void prepareSegment() throws IOException {
         LiveStream live = stream;
-        if (live != null && live.isRestored && !isStopped) {
-            if (live.scanner.isContinuedBy(bytes)) {
+        long offset = spool.getLog().getEndOffset();
+        if (live == null) {
+            stream = startStream(offset);
+        } else if (isHeaderless(live) && live.scanner.getBoundary() == offset && isRollOverDue(live)) {
+            startSegment(live, createPosition(offset), live.segment.record.getStreamStartOffset());
+        }
+        spool.saveIndexIfStale();
+    }
+
+    private void scanNewBytes(long nowMillis) throws IOException {
+        LiveStream live = stream;
+        if (live == null) {
+            return;
+        }
+        SpoolLog log = spool.getLog();
+        if (live.isRestored && !isStopped && live.scanner.getOffset() < log.getEndOffset()) {
+            if (live.scanner.isContinued(log)) {
                 continueStream(live);
             } else {
-                endStream(live, false);
-                live = null;
+                LiveStream previous = live;
+                live = startStream(previous.scanner.getOffset());
+                stream = live;
+                endStream(previous, false);
             }
         }
-        long offset = spool.getLog().getEndOffset();
-        SpoolPosition position = SpoolPosition.newBuilder().setOffset(offset).build();
-        if (live == null) {
-            live = new LiveStream(addSegment(position, offset));
-            stream = live;
-        } else if (isHeaderless(live) && live.scanner.getBoundary() == offset && isRollOverDue(live)) {
-            startSegment(live, position, live.segment.record.getStreamStartOffset());
+        handleScanResults(live);
+        while (live.scanner.scanStoredBytes(log)) {
+            handleScanResults(live);
+            schedule.recordInput(live.scanner.getBoundary(), nowMillis);
         }
-        return live;
+    }
+
+    private LiveStream startStream(long offset) {
+        return new LiveStream(addSegment(createPosition(offset), offset));
+    }
+
+    private static SpoolPosition createPosition(long offset) {
+        return SpoolPosition.newBuilder().setOffset(offset).build();
     }
 
     private void continueStream(LiveStream live) {
@@ -210,15 +231,14 @@ final class StreamSplitter {
     }
 
     private long endStream(LiveStream live, boolean isComplete) throws IOException {
-        stream = null;
-        long logEndOffset = spool.getLog().getEndOffset();
+        long streamEndOffset = live.scanner.getOffset();
         if (live.segment.record.getIsRemainder()) {
             spool.removeSegment(live.segment);
             return 0;
         }
-        long endOffset = isComplete || !live.scanner.isTruncated() ? logEndOffset : live.scanner.getBoundary();
+        long endOffset = isComplete || !live.scanner.isTruncated() ? streamEndOffset : live.scanner.getBoundary();
         spool.endSegment(live.segment, endOffset);
-        return live.isRestored ? 0 : logEndOffset - endOffset;
+        return live.isRestored ? 0 : streamEndOffset - endOffset;
     }
 
     private void startSegment(LiveStream live, SpoolPosition start, long streamStartOffset) {

@@ -15,6 +15,7 @@ import io.leasefs.verification.acceptance.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -186,6 +187,30 @@ class SpooledRecordCommandTest {
         successor.closeInput();
         successor.waitForExit().assertSuccess();
         assertRecorded(301_050);
+    }
+
+    @Test
+    void losesNoByteOfNamedPipeWhenKilledWhileReading() throws Exception {
+        Path pipe = spool.resolve("pipe");
+        cluster.commands().runCommand(new ProcessBuilder("mkfifo", pipe.toString())).assertSuccess();
+        ProcessBuilder command = cluster.commands()
+                .createProcessBuilder("record", path, "--spool-directory=" + spool)
+                .redirectInput(pipe.toFile());
+        int roundBytes = 4_000_000;
+        int roundCount = 4;
+        RunningCommand recorder;
+        try (var output = new RandomAccessFile(pipe.toFile(), "rw")) {
+            for (int round = 0; round < roundCount; round++) {
+                byte[] bytes = CONTENT.generateBytes((long) round * roundBytes, roundBytes);
+                Process process = cluster.commands().startProcess(command);
+                // A write returns while the recorder is busy with the last 64 KiB.
+                output.write(bytes);
+                process.destroyForcibly().waitFor();
+            }
+            recorder = new RunningCommand(cluster.commands().startProcess(command));
+        }
+        recorder.waitForExit().assertSuccess();
+        assertRecorded(roundCount * roundBytes);
     }
 
     @Test
