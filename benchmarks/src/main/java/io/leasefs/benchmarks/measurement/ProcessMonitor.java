@@ -38,7 +38,7 @@ public final class ProcessMonitor {
             ProcessHandle.of(entry.getKey())
                     .flatMap(process -> process.info().totalCpuDuration())
                     .ifPresent(cpuTime -> entry.setValue(Math.max(entry.getValue(), cpuTime.toNanos())));
-            residentBytes += readResidentBytes(entry.getKey());
+            residentBytes += readMemoryBytes(entry.getKey(), "VmRSS");
         }
         peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     }
@@ -58,11 +58,11 @@ public final class ProcessMonitor {
         return cpuNanosByPid.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Returns 0 if the process has exited, or the system has no /proc. */
-    public static long readResidentBytes(long pid) {
+    /** Reads a field of /proc/PID/status. Returns 0 if the process has exited, or the system has no /proc. */
+    public static long readMemoryBytes(long pid, String fieldName) {
         try {
             return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
+                    .filter(line -> line.startsWith(fieldName + ":"))
                     .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
                     .sum();
         } catch (IOException _) {

@@ -58,6 +58,7 @@ public final class CameraFeed implements AutoCloseable {
     private volatile Process recorder;
     private volatile @Nullable OutputStream standbyInput;
     private volatile long peakResidentBytes;
+    private volatile long peakPrivateBytes;
     private volatile long longestWriteNanos;
 
     /** Starts the recorder, and the camera once the recorder has opened its first file in the directory {@code /name}. */
@@ -136,6 +137,11 @@ public final class CameraFeed implements AutoCloseable {
         return peakResidentBytes;
     }
 
+    /** Like {@link #getPeakResidentBytes}, without the mapped files that all recorders of a machine share. */
+    public long getPeakPrivateBytes() {
+        return peakPrivateBytes;
+    }
+
     /** Returns the longest time for which the recorder did not take the camera's output. */
     public Duration getLongestInputWait() {
         return Duration.ofNanos(longestWriteNanos);
@@ -158,7 +164,10 @@ public final class CameraFeed implements AutoCloseable {
                 long startNanos = System.nanoTime();
                 pipe.write(buffer, 0, byteCount);
                 longestWriteNanos = Math.max(longestWriteNanos, System.nanoTime() - startNanos);
-                peakResidentBytes = Math.max(peakResidentBytes, ProcessMonitor.readResidentBytes(recorder.pid()));
+                peakResidentBytes =
+                        Math.max(peakResidentBytes, ProcessMonitor.readMemoryBytes(recorder.pid(), "VmRSS"));
+                peakPrivateBytes =
+                        Math.max(peakPrivateBytes, ProcessMonitor.readMemoryBytes(recorder.pid(), "RssAnon"));
                 OutputStream standby = standbyInput;
                 if (standby != null) {
                     standby.write(buffer, 0, byteCount);

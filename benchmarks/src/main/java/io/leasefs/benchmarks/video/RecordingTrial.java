@@ -41,18 +41,23 @@ public record RecordingTrial(
     }
 
     public record FeedResult(
-            Event event, Format format, FrameCount frames, long peakResidentBytes, long longestInputWaitMillis) {}
+            Event event,
+            Format format,
+            FrameCount frames,
+            long peakResidentBytes,
+            long peakPrivateBytes,
+            long longestInputWaitMillis) {}
 
     public record Result(List<FeedResult> feeds, FrameCount total, List<String> errors) implements Report {
         @Override
         public String formatText() {
             var text = new StringBuilder(
-                    "event     format  frames  lost  duplicated  files  unplayable  RSS MB  input wait ms");
+                    "event     format  frames  lost  duplicated  files  unplayable  RSS MB  private MB  input wait ms");
             for (FeedResult feed : feeds) {
                 FrameCount frames = feed.frames();
                 text.append(String.format(
                         Locale.ROOT,
-                        "%n%-9s %-6s %7d %5d %11d %6d %11d %7.1f %14d",
+                        "%n%-9s %-6s %7d %5d %11d %6d %11d %7.1f %11.1f %14d",
                         Ascii.toLowerCase(feed.event().name()),
                         Ascii.toLowerCase(feed.format().name()),
                         frames.expectedFrames(),
@@ -61,6 +66,7 @@ public record RecordingTrial(
                         frames.fileCount(),
                         frames.unplayableFileCount(),
                         feed.peakResidentBytes() / 1e6,
+                        feed.peakPrivateBytes() / 1e6,
                         feed.longestInputWaitMillis()));
             }
             return text.toString();
@@ -134,6 +140,7 @@ public record RecordingTrial(
                 feed.format(),
                 frames,
                 camera.getPeakResidentBytes(),
+                camera.getPeakPrivateBytes(),
                 camera.getLongestInputWait().toMillis());
     }
 

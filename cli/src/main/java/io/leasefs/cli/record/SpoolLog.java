@@ -1,6 +1,5 @@
 package io.leasefs.cli.record;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -14,7 +13,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
@@ -116,7 +114,9 @@ final class SpoolLog {
 
     private long prepareLastFile() throws IOException {
         if (fileOffsets.isEmpty() || endOffset - fileOffsets.last() >= fileBytes) {
-            Files.createFile(getFile(endOffset), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.createFile(
+                    getFile(endOffset),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             fileOffsets.add(endOffset);
         }
         return fileOffsets.last();

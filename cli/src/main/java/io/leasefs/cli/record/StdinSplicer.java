@@ -23,7 +23,8 @@ final class StdinSplicer {
     private static final int O_WRONLY = 1;
     private static final int SPLICE_F_NONBLOCK = 2;
 
-    private static final MethodHandle POLL = findFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle POLL =
+            findFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle OPEN = findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle SPLICE = findFunction(
@@ -54,8 +55,8 @@ final class StdinSplicer {
                 return -1;
             }
             MemorySegment offset = arena.allocateFrom(JAVA_LONG, fileOffset);
-            long byteCount = (long)
-                    SPLICE.invokeExact(STDIN, MemorySegment.NULL, descriptor, offset, (long) maxByteCount, SPLICE_F_NONBLOCK);
+            long byteCount = (long) SPLICE.invokeExact(
+                    STDIN, MemorySegment.NULL, descriptor, offset, (long) maxByteCount, SPLICE_F_NONBLOCK);
             int _ = (int) CLOSE.invokeExact(descriptor);
             return (int) byteCount;
         } catch (Throwable error) {

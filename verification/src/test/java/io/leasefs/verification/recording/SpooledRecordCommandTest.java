@@ -192,7 +192,9 @@ class SpooledRecordCommandTest {
     @Test
     void losesNoByteOfNamedPipeWhenKilledWhileReading() throws Exception {
         Path pipe = spool.resolve("pipe");
-        cluster.commands().runCommand(new ProcessBuilder("mkfifo", pipe.toString())).assertSuccess();
+        cluster.commands()
+                .runCommand(new ProcessBuilder("mkfifo", pipe.toString()))
+                .assertSuccess();
         ProcessBuilder command = cluster.commands()
                 .createProcessBuilder("record", path, "--spool-directory=" + spool)
                 .redirectInput(pipe.toFile());
