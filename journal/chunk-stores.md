@@ -24,7 +24,8 @@ give space back, and it scatters a replica.
 The log is the default. The flush wait matters most, and on the customer's shape its p99 is a third of the file store's,
 and a twentieth or less during repair. It lost on cold reads of small flushes, on random deletions and on restart time,
 so the file store stays as an option. [Defragmentation and a sequential scan](defragmentation.md) have since reversed
-the first and the last. The measurements below precede them.
+the first and the last. [Dedicated files](full-disks.md) have replaced the moving of extents for most sealed replicas.
+The measurements below precede both.
 
 ## Measurements on disks capped to hard-disk figures
 

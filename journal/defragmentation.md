@@ -85,4 +85,4 @@ writes, so that [unsynced batches were dropped](power-loss.md). Every byte of th
 
 - A disk that always has more than 200 appends per second is never defragmented. With 64 slow feeds on the simulated disk, the
   pace was under half of what they write. Such a disk still reads them with a seek per flush.
-- Start-up still reads every byte of every open replica: 500 half-full chunks would take 2 to 4 minutes.
+- Start-up still read every byte of every open replica, until [their indexes went into the checkpoint](full-disks.md).

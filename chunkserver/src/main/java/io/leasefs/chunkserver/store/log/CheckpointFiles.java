@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
@@ -35,7 +37,7 @@ final class CheckpointFiles {
     /** The intact part of one file, which ends with the frame that has {@code replayAddress}. */
     record Copy(String path, long sizeBytes, int formatVersion, long salt, long replayAddress) {}
 
-    private record Frame(Checkpoint content, long endPosition) {}
+    private record Frame(ByteBuffer message, long endPosition) {}
 
     private CheckpointFiles() {}
 
@@ -99,7 +101,7 @@ final class CheckpointFiles {
             var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
             for (long position = 0; position < copy.sizeBytes(); ) {
                 Frame frame = readFrame(bufferedFile, position);
-                consumer.accept(frame.content());
+                consumer.accept(Checkpoint.parseFrom(frame.message()));
                 position = frame.endPosition();
             }
         }
@@ -112,7 +114,7 @@ final class CheckpointFiles {
             var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
             for (long position = 0; position < bufferedFile.getSize(); ) {
                 Frame frame = readFrame(bufferedFile, position);
-                Checkpoint content = frame.content();
+                Checkpoint content = parseScalarFields(frame.message());
                 position = frame.endPosition();
                 if (!content.getIsPartial()) {
                     copy = new Copy(
@@ -125,6 +127,22 @@ final class CheckpointFiles {
             LOG.warn("Cannot read all of {} on disk {}: {}", path, disk.getName(), error.toString());
         }
         return copy;
+    }
+
+    /** Skips the segments and the records, whose parsing would take most of the processor time of a start. */
+    private static Checkpoint parseScalarFields(ByteBuffer message) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(message);
+        Checkpoint.Builder content = Checkpoint.newBuilder();
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Checkpoint.FORMAT_VERSION_FIELD_NUMBER -> content.setFormatVersion(input.readUInt32());
+                case Checkpoint.SALT_FIELD_NUMBER -> content.setSalt(input.readFixed64());
+                case Checkpoint.REPLAY_ADDRESS_FIELD_NUMBER -> content.setReplayAddress(input.readUInt64());
+                case Checkpoint.IS_PARTIAL_FIELD_NUMBER -> content.setIsPartial(input.readBool());
+                default -> input.skipField(tag);
+            }
+        }
+        return content.build();
     }
 
     /** After a process crash the last frame may be readable but not durable. The other copy covers a failure. */
@@ -151,7 +169,7 @@ final class CheckpointFiles {
             throw new IOException("the frame at position %d fails its CRC32C".formatted(position));
         }
         return new Frame(
-                Checkpoint.parseFrom(bytes.position(isVersion1 ? Integer.BYTES : PREFIX_BYTES)),
+                bytes.position(isVersion1 ? Integer.BYTES : PREFIX_BYTES),
                 Addresses.alignToBlock(position + frameBytes));
     }
 }

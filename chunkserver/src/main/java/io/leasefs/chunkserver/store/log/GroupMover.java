@@ -6,12 +6,14 @@ import io.leasefs.protocol.disk.DiskFullException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Moves extents of several replicas in one {@link ExtentSweep}. It runs one step at a time: a read, or a write, of
@@ -142,10 +144,12 @@ final class GroupMover {
 
     private void recordFailure(long serialNumber, Throwable failure) {
         IOException error = DiskTasks.unwrapIoException(failure);
-        LOG.warn(
-                "Cannot move a replica on disk {}: {}",
-                log.attachedDisk().disk().getName(),
-                error.toString());
+        // The other mover may have emptied a segment of an open replica. Any read reports one that is really missing.
+        LOG.atLevel(error instanceof NoSuchFileException ? Level.DEBUG : Level.WARN)
+                .log(
+                        "Cannot move a replica on disk {}: {}",
+                        log.attachedDisk().disk().getName(),
+                        error.toString());
         if (error instanceof DiskFullException) {
             isDiskFull = true;
         } else {

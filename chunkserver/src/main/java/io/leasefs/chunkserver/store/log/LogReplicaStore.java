@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.StoppableLoop;
@@ -25,14 +26,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store in which all replicas of a disk share one group-committed log. Any number of concurrent flushes, creations
  * and fences cost one sequential write and one sync together. The price is that a replica is scattered over the log
  * until it is defragmented, and that space comes back only when a whole segment is dead or has been compacted.
+ * Compaction gives a sealed replica a file of its own, so no such replica is copied twice.
  */
 public final class LogReplicaStore implements ReplicaStore {
     public static final String DIRECTORY = Addresses.DIRECTORY;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogReplicaStore.class);
 
     /** Keeps the live part of a segment well inside the disk's reserve, so that a full disk can still compact. */
     private static final int MIN_SEGMENTS_PER_DISK = 128;
@@ -89,6 +95,7 @@ public final class LogReplicaStore implements ReplicaStore {
     @Override
     public CompletableFuture<List<StoredReplica>> loadReplicas() {
         Disk disk = attachedDisk.disk();
+        long startNanos = loop.getNanoTime();
         return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> {
                     var spare = new SpareSegment(disk, computeSegmentBytes(disk.getCapacityBytes()));
                     spare.createIfPossible();
@@ -96,7 +103,7 @@ public final class LogReplicaStore implements ReplicaStore {
                 })
                 .thenCompose(spare -> DiskTasks.submitTask(
                                 attachedDisk.writeExecutor(), loop, () -> LogLoader.loadLog(disk, catalog))
-                        .thenCompose(loadedLog -> openLog(loadedLog, spare)));
+                        .thenCompose(loadedLog -> openLog(loadedLog, spare, startNanos)));
     }
 
     @Override
@@ -153,7 +160,8 @@ public final class LogReplicaStore implements ReplicaStore {
         return Math.max(Disk.BLOCK_BYTES, Math.min(preferredBytes, maxSegmentBytes));
     }
 
-    private CompletableFuture<List<StoredReplica>> openLog(LoadedLog loadedLog, SpareSegment spare) {
+    private CompletableFuture<List<StoredReplica>> openLog(LoadedLog loadedLog, SpareSegment spare, long startNanos) {
+        long replayEndNanos = loop.getNanoTime();
         long segmentBytes = spare.segmentBytes();
         var writer = new LogWriter(loop, attachedDisk, loadedLog.format(), catalog, loadedLog.nextSegment(), spare);
         var openLog = new OpenLog(
@@ -181,6 +189,12 @@ public final class LogReplicaStore implements ReplicaStore {
         reclaimer = spaceReclaimer;
         defragmenter = new Defragmenter(openLog, spaceReclaimer::recordDeletion);
         return loadInventory().thenApply(replicas -> {
+            LOG.info(
+                    "Disk {} took {} ms for its checkpoint and replay, and {} ms to verify {} open replicas",
+                    attachedDisk.disk().getName(),
+                    NANOSECONDS.toMillis(replayEndNanos - startNanos),
+                    NANOSECONDS.toMillis(loop.getNanoTime() - replayEndNanos),
+                    catalog.listUnsealedEntries().size());
             spaceReclaimer.start();
             catalog.listUnsealedEntries().forEach(getDefragmenter()::addReplica);
             catalog.listSealedReplicas().forEach(replica -> getDefragmenter().addReplica(replica.createEntry()));
