@@ -39,7 +39,10 @@ public record AuditEvent(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
-    /** Returns whether only an administrator could have caused this event. */
+    /** Keeps the line of a token with 64 long prefixes within one part of a read. */
+private static final int MAX_ELEMENT_LENGTH = 512;
+
+/** Returns whether only an administrator could have caused this event. */
     boolean isAdministrative() {
         return (failure == null || failure.getCode() != ErrorCode.PERMISSION_DENIED)
                 && !(request instanceof EditRequest edit && !edit.hasSetHold() && !edit.hasSetRetention());
@@ -81,7 +84,7 @@ public record AuditEvent(
             case List<?> elements -> {
                 json.writeStartArray();
                 for (Object element : elements) {
-                    writeValue(json, element);
+                    writeValue(json, element instanceof String text ? Ascii.truncate(text, MAX_ELEMENT_LENGTH, "...") : element);
                 }
                 json.writeEndArray();
             }

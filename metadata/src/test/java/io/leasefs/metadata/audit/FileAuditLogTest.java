@@ -1,5 +1,8 @@
 package io.leasefs.metadata.audit;
 
+import io.leasefs.protocol.wire.TokenRecord;
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -57,7 +60,16 @@ class FileAuditLogTest {
         }
     }
 
-    private static AuditEvent createDeletion(int index) {
+    @Test
+void returnsTheEventOfTheLargestToken() throws IOException {
+TokenRecord.Builder token = TokenRecord.newBuilder().setName("large").addAllPathPrefixes(Collections.nCopies(64, "/a".repeat(2048)));
+try (var log = new FileAuditLog(directory)) {
+log.recordEvent(new AuditEvent(0, null, 0, "root", AdminRequest.newBuilder().setCreateToken(token).build(), null));
+assertThat(readLines(log)).singleElement().asString().contains("create_token", "large");
+}
+}
+
+private static AuditEvent createDeletion(int index) {
         EditRequest request = EditRequest.newBuilder()
                 .setDelete(Delete.newBuilder().setPath("/file-" + index).setPermanent(true))
                 .build();
