@@ -40,9 +40,9 @@ public record AuditEvent(
             .withZone(ZoneOffset.UTC);
 
     /** Keeps the line of a token with 64 long prefixes within one part of a read. */
-private static final int MAX_ELEMENT_LENGTH = 512;
+    private static final int MAX_ELEMENT_LENGTH = 512;
 
-/** Returns whether only an administrator could have caused this event. */
+    /** Returns whether only an administrator could have caused this event. */
     boolean isAdministrative() {
         return (failure == null || failure.getCode() != ErrorCode.PERMISSION_DENIED)
                 && !(request instanceof EditRequest edit && !edit.hasSetHold() && !edit.hasSetRetention());
@@ -84,7 +84,9 @@ private static final int MAX_ELEMENT_LENGTH = 512;
             case List<?> elements -> {
                 json.writeStartArray();
                 for (Object element : elements) {
-                    writeValue(json, element instanceof String text ? Ascii.truncate(text, MAX_ELEMENT_LENGTH, "...") : element);
+                    writeValue(
+                            json,
+                            element instanceof String text ? Ascii.truncate(text, MAX_ELEMENT_LENGTH, "...") : element);
                 }
                 json.writeEndArray();
             }

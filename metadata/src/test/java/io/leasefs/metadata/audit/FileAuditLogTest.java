@@ -1,8 +1,5 @@
 package io.leasefs.metadata.audit;
 
-import io.leasefs.protocol.wire.TokenRecord;
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,11 +9,13 @@ import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReadAudit;
+import io.leasefs.protocol.wire.TokenRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,15 +60,23 @@ class FileAuditLogTest {
     }
 
     @Test
-void returnsTheEventOfTheLargestToken() throws IOException {
-TokenRecord.Builder token = TokenRecord.newBuilder().setName("large").addAllPathPrefixes(Collections.nCopies(64, "/a".repeat(2048)));
-try (var log = new FileAuditLog(directory)) {
-log.recordEvent(new AuditEvent(0, null, 0, "root", AdminRequest.newBuilder().setCreateToken(token).build(), null));
-assertThat(readLines(log)).singleElement().asString().contains("create_token", "large");
-}
-}
+    void returnsTheEventOfTheLargestToken() throws IOException {
+        TokenRecord.Builder token = TokenRecord.newBuilder()
+                .setName("large")
+                .addAllPathPrefixes(Collections.nCopies(64, "/a".repeat(2048)));
+        try (var log = new FileAuditLog(directory)) {
+            log.recordEvent(new AuditEvent(
+                    0,
+                    null,
+                    0,
+                    "root",
+                    AdminRequest.newBuilder().setCreateToken(token).build(),
+                    null));
+            assertThat(readLines(log)).singleElement().asString().contains("create_token", "large");
+        }
+    }
 
-private static AuditEvent createDeletion(int index) {
+    private static AuditEvent createDeletion(int index) {
         EditRequest request = EditRequest.newBuilder()
                 .setDelete(Delete.newBuilder().setPath("/file-" + index).setPermanent(true))
                 .build();
