@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ModuleBoundaryTest {
     private static final JavaClasses PRODUCT_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .withImportOption(location -> !location.contains("-tests.jar") && !location.contains("/shaded/"))
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages(
                     "io.leasefs.protocol",
                     "io.leasefs.client",
@@ -66,6 +66,7 @@ class ModuleBoundaryTest {
         JavaClasses classes = new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                 .withImportOption(location -> !location.contains("-tests.jar"))
+                .withImportOption(location -> !location.contains("/shaded/"))
                 .importPackages("io.leasefs");
         slices().matching("io.leasefs.(**)").should().beFreeOfCycles().check(classes);
     }
