@@ -23,10 +23,17 @@ least one byte.
 ## Whose expiry waits
 
 Retention must not evict, or a mistaken period could not be undone. So expired files have a budget of their own, shared
-as switches share packet buffers: a directory may grow while it has fewer entries than there is room left. Alone it gets
-half, as before. With n busy directories each gets 1/(n+1), and that much stays free for all others. Churn with a new
-directory per minute defeats the rule, so it also applies, at eight times the room, to all directories of one policy. Such
-churn can still delay its siblings under the same policy, with an alert.
+as switches share packet buffers: a queue may grow while it has fewer entries than there is room left. Alone it gets half,
+as before. What is a queue?
+
+| option | flaw |
+|---|---|
+| a directory | churn with a new directory per minute uses up all room |
+| a directory, and also a policy at eight times the room | built first. Eight busy directories reach the policy's limit, which then stops their quiet siblings |
+| **a policy, whose share is then divided equally at each level** | a directory that is above its equal share waits, even if its siblings leave theirs unused |
+
+By arithmetic, with the default limit and 9,000 cameras under one policy, each keeps a share of about 55 files a day
+whatever the others do. Hourly files need 24.
 
 ## Cost
 

@@ -2,45 +2,51 @@ package io.leasefs.metadata.lifecycle;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashUsage;
-import java.util.HashMap;
-import java.util.Map;
+import io.leasefs.metadata.wire.TreeSize;
+import io.leasefs.protocol.wire.DeletionCause;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Admits the expired files of one edit to the trash. Retention never evicts, so that a mistaken policy can be undone in
- * full. A directory may fill only as many entries as stay free, so it leaves room for every directory that has fewer.
+ * full. A policy may fill as many entries as stay free. Beyond that, each directory below it still has an equal share of
+ * that number, so a busy one does not delay the others.
  */
-final class ExpiryBudget {
-    /** All directories of one policy together may fill this many entries for each one that stays free. */
-    private static final int POLICY_ENTRIES_PER_FREE_ENTRY = 8;
-
+final class ExpiryBudget implements AutoCloseable {
     private final Namespace namespace;
     private final TrashUsage usage;
-    private final Map<Long, Long> countsByDirectoryId = new HashMap<>();
-    private final Map<Long, Long> countsByPolicyDirectoryId = new HashMap<>();
-    private long freeCount;
+    private final long maxFileCount;
+    private final List<TrashEntry> admittedEntries = new ArrayList<>();
 
     ExpiryBudget(Namespace namespace, long maxFileCount) {
         this.namespace = namespace;
-        usage = namespace.getTrash().getExpiredFiles();
-        freeCount = maxFileCount - usage.getTotalWeight();
+        this.usage = namespace.getTrash().getExpiredFiles();
+        this.maxFileCount = maxFileCount;
     }
 
+    /** An admitted file counts as if it were in the trash, until {@link #close}. */
     boolean tryAdmitFile(FileInode file, long policyDirectoryId) {
-        long directoryCount =
-                countsByDirectoryId.computeIfAbsent(file.parentId(), id -> usage.getDirectoryWeight(getPath(id)));
-        long policyCount =
-                countsByPolicyDirectoryId.computeIfAbsent(policyDirectoryId, id -> usage.getTreeWeight(getPath(id)));
-        if (directoryCount >= freeCount || policyCount / POLICY_ENTRIES_PER_FREE_ENTRY >= freeCount) {
+        var entry = new TrashEntry(
+                file.id(),
+                namespace.describeInode(file),
+                0,
+                file.id(),
+                0,
+                DeletionCause.EXPIRED,
+                TreeSize.getDefaultInstance());
+        String policyPath = namespace.describeInode(namespace.getInode(policyDirectoryId));
+        if (!usage.isBelowShare(entry, policyPath, maxFileCount - usage.getTotalWeight())) {
             return false;
         }
-        countsByDirectoryId.put(file.parentId(), directoryCount + 1);
-        countsByPolicyDirectoryId.put(policyDirectoryId, policyCount + 1);
-        freeCount--;
+        usage.addEntry(entry);
+        admittedEntries.add(entry);
         return true;
     }
 
-    private String getPath(long directoryId) {
-        return namespace.describeInode(namespace.getInode(directoryId));
+    @Override
+    public void close() {
+        admittedEntries.forEach(usage::removeEntry);
     }
 }

@@ -128,8 +128,10 @@ public final class LifecycleManager {
         if (editsInFlight.contains(Edit.OperationCase.EXPIRE_FILES)) {
             return;
         }
-        List<Long> fileIds =
-                scanner.findExpiredFiles(clock.getMillis(), new ExpiryBudget(namespace, settings.maxFileCount()));
+        List<Long> fileIds;
+        try (var budget = new ExpiryBudget(namespace, settings.maxFileCount())) {
+            fileIds = scanner.findExpiredFiles(clock.getMillis(), budget);
+        }
         if (!fileIds.isEmpty()) {
             proposeEdit(Edit.newBuilder().setExpireFiles(InodeIds.newBuilder().addAllIds(fileIds)), () -> {});
         }

@@ -61,7 +61,10 @@ final class RetentionScanner {
                 if (namespace.getHolds().hasOwnHold(inode)) {
                     return false;
                 }
-                if (inode instanceof FileInode file && Retention.hasExpired(file, periodMillis, clockMillis)) {
+                // The cursor may be in a directory that has been deleted since the last call.
+                if (inode instanceof FileInode file
+                        && Retention.hasExpired(file, periodMillis, clockMillis)
+                        && namespace.isLive(file)) {
                     if (budget.tryAdmitFile(file, directoryId)) {
                         fileIds.add(file.id());
                     } else if (delayedPath == null) {

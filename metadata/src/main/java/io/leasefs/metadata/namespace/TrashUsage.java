@@ -37,14 +37,29 @@ public final class TrashUsage {
         return root.weight;
     }
 
-    /** Returns the weight of the entries that were directly in {@code directoryPath}. */
-    public long getDirectoryWeight(String directoryPath) {
-        return getWeight(Iterables.concat(splitPath(directoryPath), List.of(OWN_ENTRIES)));
-    }
-
-    /** Returns the weight of the entries that were anywhere below {@code directoryPath}. */
-    public long getTreeWeight(String directoryPath) {
-        return getWeight(splitPath(directoryPath));
+    /**
+     * Returns whether a directory on the way from {@code treePath} down to {@code entry} weighs less than its share. That
+     * of {@code treePath} is {@code treeShare}, and a directory's share is divided equally among its children.
+     */
+    public boolean isBelowShare(TrashEntry entry, String treePath, long treeShare) {
+        int treeDepth = Iterables.size(splitPath(treePath));
+        double share = (double) treeShare;
+        int depth = 0;
+        Node node = root;
+        for (String name : listNames(entry)) {
+            Node child = node.childrenByName.get(name);
+            if (depth++ >= treeDepth) {
+                if (node.weight < share) {
+                    return true;
+                }
+                share /= node.childrenByName.size() + (child == null ? 1 : 0);
+            }
+            if (child == null) {
+                return share >= 1;
+            }
+            node = child;
+        }
+        return node.weight < share;
     }
 
     /** Descends to the heaviest child at each level, and returns the id of the oldest entry there, or 0 without one. */
@@ -72,10 +87,9 @@ public final class TrashUsage {
         }
         Node node = root;
         root.weight += delta;
-        for (String name : splitPath(entry.name().substring(0, entry.name().lastIndexOf('/') + 1))) {
+        for (String name : listNames(entry)) {
             node = node.updateChild(name, delta);
         }
-        node = node.updateChild(OWN_ENTRIES, delta);
         if (delta > 0) {
             node.entryIds.add(entry.id());
         } else {
@@ -83,15 +97,9 @@ public final class TrashUsage {
         }
     }
 
-    private long getWeight(Iterable<String> names) {
-        Node node = root;
-        for (String name : names) {
-            node = node.childrenByName.get(name);
-            if (node == null) {
-                return 0;
-            }
-        }
-        return node.weight;
+    private static Iterable<String> listNames(TrashEntry entry) {
+        return Iterables.concat(
+                splitPath(entry.name().substring(0, entry.name().lastIndexOf('/') + 1)), List.of(OWN_ENTRIES));
     }
 
     private static Iterable<String> splitPath(String directoryPath) {

@@ -47,7 +47,12 @@ abstract class LifecycleFixture {
 
     @CanIgnoreReturnValue
     List<String> createEmptyFiles(String directory, int fileCount) throws IOException {
-        List<String> paths = IntStream.range(0, fileCount)
+        return createEmptyFiles(directory, 0, fileCount);
+    }
+
+    @CanIgnoreReturnValue
+    List<String> createEmptyFiles(String directory, int firstIndex, int fileCount) throws IOException {
+        List<String> paths = IntStream.range(firstIndex, firstIndex + fileCount)
                 .mapToObj(index -> directory + "/" + index)
                 .toList();
         for (List<String> batch : Lists.partition(paths, 100)) {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention, through the client of a simulated cluster. */
 final class RetentionTest extends LifecycleFixture {
@@ -112,6 +114,23 @@ final class RetentionTest extends LifecycleFixture {
 
         assertThat(listTrash("/cameras/quiet")).hasSize(50);
         assertThat(listTrash("/cameras/expiring")).hasSize(MAX_TRASH_FILES / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/cameras/stream-%2$d", "/cameras/live/%1$d-%2$d"})
+    void expiresQuietDirectoryBesideManyBusyOnesOfTheSamePolicy(String busyDirectoryFormat) throws IOException {
+        setRetention("/", RetentionPolicies.ofPeriod(Duration.ofSeconds(1)));
+        for (int round = 0; round < 12; round++) {
+            for (int stream = 0; stream < 10; stream++) {
+                createEmptyFiles(busyDirectoryFormat.formatted(round, stream), 20 * round, 20);
+            }
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+        createEmptyFiles("/cameras/quiet", 50);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listAlertKinds()).containsExactly("retention_delayed");
+        assertThat(listTrash("/cameras/quiet")).hasSize(50);
     }
 
     @Test
