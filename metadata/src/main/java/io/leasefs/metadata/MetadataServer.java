@@ -1,5 +1,6 @@
 package io.leasefs.metadata;
 
+import io.leasefs.metadata.storage.StorageLeader;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.audit.AuditLog;
@@ -287,7 +288,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                             - state.getNamespace().getTrash().getFileCount())
                     .setOpenFileCount(state.getOpenFiles().getOpenFileCount())
                     .setSessionCount(state.getSessions().getSessionCount());
-            getStorage().describeStorage(status);
+            getStorage().getLeader().describeStorage(status);
             leader.describeLifecycle(status);
             status.addAllRecordingProblems(getStorage().getRecordingMonitor().summarizeProblems());
         }

@@ -108,7 +108,7 @@ class MetadataLossTest {
     }
 
     private void acceptMetadataLoss() {
-        loop.execute(() -> storage.runAdminCommand(
+        loop.execute(() -> storage.getLeader().getAdminCommands().runCommand(
                 AdminRequest.newBuilder()
                         .setAcceptMetadataLoss(Empty.getDefaultInstance())
                         .build(),
@@ -120,7 +120,7 @@ class MetadataLossTest {
         for (int tickIndex = 0; tickIndex < 50; tickIndex++) {
             scheduler.runFor(Duration.ofMillis(100));
             leaseClockNanos += 100_000_000;
-            loop.execute(storage::onLeaseClockTick);
+            loop.execute(() -> storage.getLeader().runPeriodicWork());
             chunkServerLoop.execute(() -> sendMessage(ReportMessage.newBuilder()
                     .setHeartbeat(ServerHeartbeat.newBuilder().setSealedDigest(sealedDigest))));
         }
@@ -128,7 +128,7 @@ class MetadataLossTest {
 
     private ClusterStatus getStatus() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
-        storage.describeStorage(status);
+        storage.getLeader().describeStorage(status);
         return status.build();
     }
 

@@ -79,12 +79,9 @@ final class FileRecovery {
         }
     }
 
-    void dropAnswer(ReportStream stream, int chunkIndex) {
-        ChunkRecovery chunk = chunksByIndex.get(chunkIndex);
-        if (chunk != null) {
-            chunk.dropAnswer(stream);
-        }
-    }
+    @Nullable ChunkRecovery findChunk(int chunkIndex) {
+ return chunksByIndex.get(chunkIndex);
+ }
 
     /**
      * Takes the next step that the answers allow.

@@ -94,8 +94,9 @@ public final class RecoveryManager {
 
     public void onReplicaRemoved(ReportStream stream, ChunkId chunkId) {
         FileRecovery recovery = recoveries.get(chunkId.fileId());
-        if (recovery != null) {
-            recovery.dropAnswer(stream, chunkId.chunkIndex());
+        ChunkRecovery chunk = recovery == null ? null : recovery.findChunk(chunkId.chunkIndex());
+ if (chunk != null) {
+ chunk.dropAnswer(stream);
         }
     }
 

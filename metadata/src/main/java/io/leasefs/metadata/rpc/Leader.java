@@ -144,7 +144,7 @@ public final class Leader implements LeaderContext {
         } else {
             sessionMonitor.renewAllSessions();
         }
-        storage.onLeaseClockTick();
+        storage.getLeader().runPeriodicWork();
     }
 
     /** Keeps one reclaim edit in flight while deleted trees remain, so that other edits interleave with the steps. */

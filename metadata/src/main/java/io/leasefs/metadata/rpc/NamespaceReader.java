@@ -88,8 +88,8 @@ final class NamespaceReader {
                     .setVersion(extents.getVersion(chunkIndex))
                     .setStartOffset(extents.getStartOffset(chunkIndex))
                     .setEndOffset(offset)
-                    .addAllLocations(storage.getLocations(file, chunkIndex))
-                    .addAllPartialReplicas(storage.listPartialReplicas(file, chunkIndex)));
+                    .addAllLocations(storage.getLocationReader().getLocations(file, chunkIndex))
+                    .addAllPartialReplicas(storage.getLocationReader().listPartialReplicas(file, chunkIndex)));
         }
         file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(chunk)));
         return list.build();
@@ -130,7 +130,7 @@ final class NamespaceReader {
             return status.setIsDirectory(true).build();
         }
         if (includeHealth) {
-            status.setHealth(storage.computeHealth(file));
+            status.setHealth(storage.getLocationReader().computeHealth(file));
         }
         return status.setLength(file.flushPoint())
                 .setIsOpen(file.isOpen())

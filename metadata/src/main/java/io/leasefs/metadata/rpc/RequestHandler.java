@@ -1,5 +1,7 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.metadata.storage.StorageLeader;
+import io.leasefs.protocol.wire.FileLease;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.SessionMonitor;
@@ -91,10 +93,10 @@ final class RequestHandler {
                         response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
             case ALLOCATE -> allocatePipeline(request.getAllocate(), caller);
             case REPORT_BAD_REPLICA -> {
-                storage.reportBadReplica(request.getReportBadReplica());
+                storage.getLeader().verifyReplica(request.getReportBadReplica());
                 callback.accept(Responses.SUCCESS);
             }
-            case ADMIN -> runAfterBarrier(caller, () -> storage.runAdminCommand(request.getAdmin(), callback));
+            case ADMIN -> runAfterBarrier(caller, () -> storage.getLeader().getAdminCommands().runCommand(request.getAdmin(), callback));
             case LIST_TOKENS_AFTER_NAME ->
                 answerRead(
                         caller, response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
@@ -183,7 +185,7 @@ final class RequestHandler {
         editBatcher.proposeEdit(
                 Edit.newBuilder().setClientEdit(request).build(),
                 request.hasClose()
-                        ? response -> storage.answerClose(request.getClose().getLease(), response, callback)
+                        ? response -> answerClose(request.getClose().getLease(), response, callback)
                         : callback);
     }
 
@@ -208,6 +210,16 @@ final class RequestHandler {
             }
             caller.callback().accept(response);
         });
+    }
+
+    /** The response to an edit may arrive after the term has ended. */
+    private void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        StorageLeader storageLeader = storage.findLeader();
+        if (storageLeader == null || response.hasFailure()) {
+            callback.accept(response);
+        } else {
+            storageLeader.getRepair().answerClose(lease, response, callback);
+        }
     }
 
     private void runAfterBarrier(Caller caller, Runnable action) {

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The operator's decisions for the cases in which the system waits rather than guesses. */
-final class AdminCommands {
+public final class AdminCommands {
     private final LeaderScope scope;
     private final RecoveryManager recoveries;
     private final RepairManager repair;
@@ -33,8 +33,8 @@ final class AdminCommands {
         this.lossGuard = lossGuard;
     }
 
-    /** Calls back once the command has taken effect, or has failed. */
-    void runCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
+    /** Calls back once the command has taken effect, or has failed. The caller has passed a read barrier. */
+ public void runCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
         try {
             Failure refusal = lossGuard.findRefusal();
             if (refusal != null && !request.hasAcceptMetadataLoss()) {

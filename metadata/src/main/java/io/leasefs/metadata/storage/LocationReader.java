@@ -19,14 +19,15 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Answers clients' questions about replicas from whatever has been reported, complete or not. */
-final class LocationReader {
+public final class LocationReader {
     private final ReplicaIndex replicas;
 
     LocationReader(ReplicaIndex replicas) {
         this.replicas = replicas;
     }
 
-    List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
+    /** Returns the locations of a nonempty sealed chunk, in the order of {@code SealedChunk.locations}. */
+ public List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
         ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
         List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
         for (TrackedReplica replica : chunk.trackedReplicas()) {
@@ -43,7 +44,8 @@ final class LocationReader {
         return locations;
     }
 
-    List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
+    /** Returns the other replicas that hold bytes of a nonempty sealed chunk. */
+ public List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
         return PartialReplicas.listSources(replicas, file, chunkIndex).stream()
                 .filter(replica -> !mayBeCurrent(replica, file, chunkIndex))
                 .map(replica -> PartialReplica.newBuilder()
@@ -55,7 +57,7 @@ final class LocationReader {
                 .toList();
     }
 
-    FileHealth computeHealth(FileInode file) {
+    public FileHealth computeHealth(FileInode file) {
         BitSet healthyChunks = replicas.findHealthyChunks(file.id());
         FileHealth.Builder health = FileHealth.newBuilder().setChunkCount(healthyChunks.cardinality());
         for (int chunkIndex = healthyChunks.nextClearBit(0);

@@ -35,8 +35,8 @@ import io.leasefs.protocol.wire.VerifyReplica;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Routes log and report events to the storage components of one term and generation. */
-final class StorageLeader implements ReportListener {
+/** Owns the storage components of one term and generation, and routes log and report events to them. */
+public final class StorageLeader implements ReportListener {
 
     private final LeaderContext context;
     private final LocationSweeper sweeper;
@@ -98,6 +98,14 @@ final class StorageLeader implements ReportListener {
         return context;
     }
 
+    public AdminCommands getAdminCommands() {
+        return adminCommands;
+    }
+
+    public RepairManager getRepair() {
+        return repair;
+    }
+
     int getGeneration() {
         return scope.term().getGeneration();
     }
@@ -115,7 +123,8 @@ final class StorageLeader implements ReportListener {
         recoveries.close();
     }
 
-    void runPeriodicWork() {
+    /** Runs about every 100 ms of lease clock time, directly after a successful read barrier. */
+ public void runPeriodicWork() {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
             restoreMonitor.tryRaiseGeneration();
@@ -148,24 +157,16 @@ final class StorageLeader implements ReportListener {
         }
     }
 
-    void onChunkChanged(ChunkId chunkId) {
-        repair.onChunkChanged(chunkId);
-    }
+    
 
     void onServerChanged(long storageId) {
         monitor.resetTimeout(storageId);
         sweeper.requestSweep();
     }
 
-    void revisitChunk(ChunkId chunkId) {
-        repair.reconcileChunk(chunkId);
-    }
+    
 
-    void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
-        repair.answerClose(lease, response, callback);
-    }
-
-    void verifyReplica(ReportBadReplica request) {
+    public void verifyReplica(ReportBadReplica request) {
         ReportStream stream = scope.directory().findResponsiveStream(request.getStorageId());
         if (stream != null && request.getChunkIndex() >= 0) {
             VerifyReplica.Builder verification =
@@ -174,11 +175,10 @@ final class StorageLeader implements ReportListener {
         }
     }
 
-    void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
-        adminCommands.runCommand(request, callback);
-    }
+    
 
-    void describeStorage(ClusterStatus.Builder status) {
+    /** Sets {@code storage} and adds {@code alerts}. */
+ public void describeStorage(ClusterStatus.Builder status) {
         restoreMonitor.describeRestore(status);
         monitor.describeServers(status);
         CapacityAlerts.addAlerts(status, chunkSizeBytes);

@@ -140,9 +140,17 @@ public final class StorageManager {
         }
     }
 
-    /** Runs on the leader about every 100 ms of lease clock time, directly after a successful read barrier. */
-    public void onLeaseClockTick() {
-        requireNonNull(leader).runPeriodicWork();
+    /** Returns the components of the current term and generation. This server must lead. */
+    public StorageLeader getLeader() {
+        return requireNonNull(leader, "this server does not lead");
+    }
+
+    public @Nullable StorageLeader findLeader() {
+        return leader;
+    }
+
+    public LocationReader getLocationReader() {
+        return locationReader;
     }
 
     /** Returns why this leader must not serve clients, or null. Sessions do not expire meanwhile. */
@@ -155,15 +163,7 @@ public final class StorageManager {
         return allocator.allocatePipeline(request, loop.getWallClockMillis(), loop.getRandom());
     }
 
-    /** Returns the locations of a nonempty sealed chunk, in the order of {@code SealedChunk.locations}. */
-    public List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
-        return locationReader.getLocations(file, chunkIndex);
-    }
-
-    /** Returns the other replicas that hold bytes of a nonempty sealed chunk. */
-    public List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
-        return locationReader.listPartialReplicas(file, chunkIndex);
-    }
+    
 
     /** Returns the {@code ip_address} that a chunk server has reported, or no bytes. */
     public ByteString findIpAddress(long storageId) {
@@ -176,36 +176,9 @@ public final class StorageManager {
         return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
     }
 
-    public FileHealth computeHealth(FileInode file) {
-        return locationReader.computeHealth(file);
-    }
-
-    /** Passes on the response to a close, once no chunk of the lease that could be copied is down to one replica. */
-    public void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
-        if (leader == null || response.hasFailure()) {
-            callback.accept(response);
-        } else {
-            leader.answerClose(lease, response, callback);
-        }
-    }
-
-    /** Has the replica verified. Only a leader calls it. */
-    public void reportBadReplica(ReportBadReplica request) {
-        requireNonNull(leader).verifyReplica(request);
-    }
-
-    /** Runs any admin command that only a leader serves, after a read barrier, and calls back once. */
-    public void runAdminCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
-        requireNonNull(leader).runAdminCommand(request, callback);
-    }
 
     public int countReportedServers() {
         return directory.countReportedServers();
-    }
-
-    /** Sets {@code storage} and adds {@code alerts}. Only a leader calls it. */
-    public void describeStorage(ClusterStatus.Builder status) {
-        requireNonNull(leader).describeStorage(status);
     }
 
     public RecordingMonitor getRecordingMonitor() {
@@ -235,7 +208,7 @@ public final class StorageManager {
             unvisitedTrackedCount--;
             ChunkId chunkId = replicas.rotateTrackedChunks();
             if (leader != null) {
-                leader.revisitChunk(chunkId);
+                leader.getRepair().reconcileChunk(chunkId);
             }
         }
         return unvisitedTrackedCount > 0;
@@ -270,7 +243,7 @@ public final class StorageManager {
         private void handleChunkChange(ChunkId chunkId, long pipelineId) {
             replicas.closeChunk(chunkId, pipelineId);
             if (leader != null) {
-                leader.onChunkChanged(chunkId);
+                leader.getRepair().onChunkChanged(chunkId);
             }
         }
     }

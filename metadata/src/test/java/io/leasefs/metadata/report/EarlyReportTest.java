@@ -70,7 +70,7 @@ class EarlyReportTest {
         assertThat(storage.countReportedServers()).isOne();
         for (FileInode file : List.of(driver.getFile("/growing"), driver.getFile("/later"))) {
             for (int chunkIndex = 0; chunkIndex < file.chunkCount(); chunkIndex++) {
-                assertThat(storage.getLocations(file, chunkIndex))
+                assertThat(storage.getLocationReader().getLocations(file, chunkIndex))
                         .extracting(ServerEndpoint::getStorageId)
                         .containsExactly(STORAGE_ID);
             }
