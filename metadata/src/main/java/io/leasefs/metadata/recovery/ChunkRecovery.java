@@ -63,9 +63,9 @@ final class ChunkRecovery {
 
     /** Drops the answers of closed streams, and fences each responsive member that has not stored the new version. */
     void fenceMembers() {
-        finishedCopies.removeIf(copy -> !copy.stream().isOpen());
+        finishedCopies.removeIf(copy -> isGone(copy.stream()));
         for (Member member : members) {
-            if (member.stream != null && (!member.stream.isOpen() || hasRegainedReplica(member))) {
+            if (member.stream != null && (isGone(member.stream) || hasRegainedReplica(member))) {
                 member.reset();
             }
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
@@ -90,6 +90,11 @@ final class ChunkRecovery {
                 member.answer = answer;
             }
         }
+    }
+
+    /** The connection of a server that has lost power stays open for a minute, also after it is declared dead or removed. */
+    private static boolean isGone(ReportStream stream) {
+        return !stream.isOpen() || (!stream.isResponsive() && !stream.getServer().isMember());
     }
 
     /** Returns whether a member that answered without a replica now reports one, because a disk has returned. */

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.wire.Progress;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
@@ -133,7 +134,8 @@ final class ChunkReconciler {
     private void removeEmptyReplica(ChunkId chunkId, TrackedReplica replica) {
         if (isViewComplete.getAsBoolean()
                 && replica.getState() == ReplicaState.UNSEALED
-                && !replica.hasData()
+                // A lost log batch marks every open replica of its disk as damaged, also an empty one.
+ && replica.report().getDurable().equals(Progress.getDefaultInstance())
                 && replica.report().getPipelineId() != PipelineIds.ANY_REPLICA
                 && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
             deletes.requestDelete(replica.stream(), chunkId, replica.report().getPipelineId());

@@ -1,5 +1,6 @@
 package io.leasefs.simulator.storage;
 
+import io.leasefs.protocol.wire.PipelineRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,31 @@ class RecoveryTest extends StorageFixture {
         deadServer.startProcess();
         cluster.waitUntil(
                 () -> cluster.getCommittedState().getChunkServers().findServerByName(deadServer.toString()) != null);
+    }
+
+    @Test
+    void dropsAnswerOfRemovedServerWhoseConnectionIsStillOpen() throws IOException {
+        SimulatedChunkServer head = pipeline.getFirst();
+        cluster.getNetwork().holdMessages(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasAppend)
+                .and(envelope -> !envelope.destination().equals(head.getHost())));
+        writer.writeBytes(new byte[100]);
+        var _ = writer.getAsyncWriter().flush();
+        cluster.runFor(Duration.ofMillis(20));
+        writerClient.crashProcess();
+        pipeline.forEach(SimulatedNode::restartProcess);
+        // An incomplete view holds back the copy of the head's longer replica.
+        cluster.getChunkServers().stream().filter(server -> !pipeline.contains(server)).findFirst().orElseThrow().pauseProcess();
+        cluster.crashLeader();
+        cluster.waitForResult(client.getAsyncClient().startLeaseRecovery(PATH));
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(getAlert("recovery_waits_for_copy").getCause()).contains(PATH);
+        head.destroyHost();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        runAdminCommand(AdminRequest.newBuilder().setRemoveServerName(head.toString()));
+
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofSeconds(2));
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
     @Test
