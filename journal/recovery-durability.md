@@ -56,11 +56,15 @@ checksum is accepted as torn only if all three replicas are present.
 With the old recovery code, 34 of the first 1,000 seeds of the new fault schedule fail `P1-durability`. Four planted mistakes
 restore the old behaviors one at a time; `docs/simulator.md` lists the first seed that catches each.
 
-It found two more defects in the new code, and neither lost data.
+Seeds 1 to 100,000 then ran on the new code, 743 simulated hours in all. None lost a committed byte or gave a wrong answer. In 1,032
+files both holders of an uncommitted suffix were destroyed, and each kept its committed bytes and raised the alert. Five seeds failed
+a liveness check, three of them through a storm of the writer's probes. The other two, and the smaller runs before, found these defects.
 
 - A read of intact bytes failed if the client had rounded its block up into a lost suffix. A block is now returned short.
 - A read failed at once with a checksum mismatch while the disks of all holders were offline for a second. An unreadable
   replica now answers `IO_ERROR`, and the reader retries until its timeout.
+- The fence answer of a server that had lost power counted until its connection timed out, a minute after an operator had removed it.
+- An empty replica of a chunk that was never logged stayed forever if a lost log batch had marked it as damaged.
 
 ## Accepted losses end at a flush point
 

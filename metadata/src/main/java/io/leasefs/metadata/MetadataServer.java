@@ -1,6 +1,5 @@
 package io.leasefs.metadata;
 
-import io.leasefs.metadata.storage.StorageLeader;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.audit.AuditLog;

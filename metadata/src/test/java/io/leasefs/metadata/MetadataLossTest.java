@@ -108,11 +108,13 @@ class MetadataLossTest {
     }
 
     private void acceptMetadataLoss() {
-        loop.execute(() -> storage.getLeader().getAdminCommands().runCommand(
-                AdminRequest.newBuilder()
-                        .setAcceptMetadataLoss(Empty.getDefaultInstance())
-                        .build(),
-                response -> assertThat(response.hasFailure()).isFalse()));
+        loop.execute(() -> storage.getLeader()
+                .getAdminCommands()
+                .runCommand(
+                        AdminRequest.newBuilder()
+                                .setAcceptMetadataLoss(Empty.getDefaultInstance())
+                                .build(),
+                        response -> assertThat(response.hasFailure()).isFalse()));
         runTicks();
     }
 

@@ -94,7 +94,8 @@ final class ChunkRecovery {
 
     /** The connection of a server that has lost power stays open for a minute, also after it is declared dead or removed. */
     private static boolean isGone(ReportStream stream) {
-        return !stream.isOpen() || (!stream.isResponsive() && !stream.getServer().isMember());
+        return !stream.isOpen()
+                || (!stream.isResponsive() && !stream.getServer().isMember());
     }
 
     /** Returns whether a member that answered without a replica now reports one, because a disk has returned. */

@@ -79,9 +79,10 @@ final class FileRecovery {
         }
     }
 
-    @Nullable ChunkRecovery findChunk(int chunkIndex) {
- return chunksByIndex.get(chunkIndex);
- }
+    @Nullable
+    ChunkRecovery findChunk(int chunkIndex) {
+        return chunksByIndex.get(chunkIndex);
+    }
 
     /**
      * Takes the next step that the answers allow.

@@ -95,8 +95,8 @@ public final class RecoveryManager {
     public void onReplicaRemoved(ReportStream stream, ChunkId chunkId) {
         FileRecovery recovery = recoveries.get(chunkId.fileId());
         ChunkRecovery chunk = recovery == null ? null : recovery.findChunk(chunkId.chunkIndex());
- if (chunk != null) {
- chunk.dropAnswer(stream);
+        if (chunk != null) {
+            chunk.dropAnswer(stream);
         }
     }
 

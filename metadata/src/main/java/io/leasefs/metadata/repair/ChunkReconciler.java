@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.wire.Progress;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.SealReplica;
 import java.util.ArrayList;
@@ -135,7 +135,7 @@ final class ChunkReconciler {
         if (isViewComplete.getAsBoolean()
                 && replica.getState() == ReplicaState.UNSEALED
                 // A lost log batch marks every open replica of its disk as damaged, also an empty one.
- && replica.report().getDurable().equals(Progress.getDefaultInstance())
+                && replica.report().getDurable().equals(Progress.getDefaultInstance())
                 && replica.report().getPipelineId() != PipelineIds.ANY_REPLICA
                 && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
             deletes.requestDelete(replica.stream(), chunkId, replica.report().getPipelineId());

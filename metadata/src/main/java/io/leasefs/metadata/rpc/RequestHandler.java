@@ -1,7 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.metadata.storage.StorageLeader;
-import io.leasefs.protocol.wire.FileLease;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.SessionMonitor;
@@ -10,6 +8,7 @@ import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -21,6 +20,7 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
@@ -96,7 +96,9 @@ final class RequestHandler {
                 storage.getLeader().verifyReplica(request.getReportBadReplica());
                 callback.accept(Responses.SUCCESS);
             }
-            case ADMIN -> runAfterBarrier(caller, () -> storage.getLeader().getAdminCommands().runCommand(request.getAdmin(), callback));
+            case ADMIN ->
+                runAfterBarrier(
+                        caller, () -> storage.getLeader().getAdminCommands().runCommand(request.getAdmin(), callback));
             case LIST_TOKENS_AFTER_NAME ->
                 answerRead(
                         caller, response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));

@@ -34,7 +34,7 @@ public final class AdminCommands {
     }
 
     /** Calls back once the command has taken effect, or has failed. The caller has passed a read barrier. */
- public void runCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
+    public void runCommand(AdminRequest request, Consumer<MetadataResponse> callback) {
         try {
             Failure refusal = lossGuard.findRefusal();
             if (refusal != null && !request.hasAcceptMetadataLoss()) {

@@ -27,7 +27,7 @@ public final class LocationReader {
     }
 
     /** Returns the locations of a nonempty sealed chunk, in the order of {@code SealedChunk.locations}. */
- public List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
+    public List<ServerEndpoint> getLocations(FileInode file, int chunkIndex) {
         ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
         List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
         for (TrackedReplica replica : chunk.trackedReplicas()) {
@@ -45,7 +45,7 @@ public final class LocationReader {
     }
 
     /** Returns the other replicas that hold bytes of a nonempty sealed chunk. */
- public List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
+    public List<PartialReplica> listPartialReplicas(FileInode file, int chunkIndex) {
         return PartialReplicas.listSources(replicas, file, chunkIndex).stream()
                 .filter(replica -> !mayBeCurrent(replica, file, chunkIndex))
                 .map(replica -> PartialReplica.newBuilder()

@@ -19,20 +19,16 @@ import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FenceResults;
-import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.LogPosition;
-import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the storage components of one term and generation, and routes log and report events to them. */
@@ -124,7 +120,7 @@ public final class StorageLeader implements ReportListener {
     }
 
     /** Runs about every 100 ms of lease clock time, directly after a successful read barrier. */
- public void runPeriodicWork() {
+    public void runPeriodicWork() {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
             restoreMonitor.tryRaiseGeneration();
@@ -157,14 +153,10 @@ public final class StorageLeader implements ReportListener {
         }
     }
 
-    
-
     void onServerChanged(long storageId) {
         monitor.resetTimeout(storageId);
         sweeper.requestSweep();
     }
-
-    
 
     public void verifyReplica(ReportBadReplica request) {
         ReportStream stream = scope.directory().findResponsiveStream(request.getStorageId());
@@ -175,10 +167,8 @@ public final class StorageLeader implements ReportListener {
         }
     }
 
-    
-
     /** Sets {@code storage} and adds {@code alerts}. */
- public void describeStorage(ClusterStatus.Builder status) {
+    public void describeStorage(ClusterStatus.Builder status) {
         restoreMonitor.describeRestore(status);
         monitor.describeServers(status);
         CapacityAlerts.addAlerts(status, chunkSizeBytes);

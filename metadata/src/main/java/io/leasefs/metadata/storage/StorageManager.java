@@ -25,23 +25,13 @@ import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.AddChunk;
-import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.AllocatePipeline;
-import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
-import io.leasefs.protocol.wire.FileHealth;
-import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.Membership;
-import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.protocol.wire.PartialReplica;
 import io.leasefs.protocol.wire.Pipeline;
-import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.ServerEndpoint;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -163,8 +153,6 @@ public final class StorageManager {
         return allocator.allocatePipeline(request, loop.getWallClockMillis(), loop.getRandom());
     }
 
-    
-
     /** Returns the {@code ip_address} that a chunk server has reported, or no bytes. */
     public ByteString findIpAddress(long storageId) {
         ServerState server = directory.findServer(storageId);
@@ -175,7 +163,6 @@ public final class StorageManager {
     public @Nullable ClusterSpace measureSpace() {
         return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
     }
-
 
     public int countReportedServers() {
         return directory.countReportedServers();

@@ -1,6 +1,5 @@
 package io.leasefs.simulator.storage;
 
-import io.leasefs.protocol.wire.PipelineRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
@@ -69,15 +69,20 @@ class RecoveryTest extends StorageFixture {
     @Test
     void dropsAnswerOfRemovedServerWhoseConnectionIsStillOpen() throws IOException {
         SimulatedChunkServer head = pipeline.getFirst();
-        cluster.getNetwork().holdMessages(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasAppend)
-                .and(envelope -> !envelope.destination().equals(head.getHost())));
+        cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasAppend)
+                        .and(envelope -> !envelope.destination().equals(head.getHost())));
         writer.writeBytes(new byte[100]);
         var _ = writer.getAsyncWriter().flush();
         cluster.runFor(Duration.ofMillis(20));
         writerClient.crashProcess();
         pipeline.forEach(SimulatedNode::restartProcess);
         // An incomplete view holds back the copy of the head's longer replica.
-        cluster.getChunkServers().stream().filter(server -> !pipeline.contains(server)).findFirst().orElseThrow().pauseProcess();
+        cluster.getChunkServers().stream()
+                .filter(server -> !pipeline.contains(server))
+                .findFirst()
+                .orElseThrow()
+                .pauseProcess();
         cluster.crashLeader();
         cluster.waitForResult(client.getAsyncClient().startLeaseRecovery(PATH));
         cluster.runFor(Duration.ofSeconds(3));
