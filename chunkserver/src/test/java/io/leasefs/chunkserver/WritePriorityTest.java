@@ -90,6 +90,25 @@ final class WritePriorityTest {
     }
 
     @Test
+    void backlogOfLargeFlushesFillsBatches() {
+        List<Writer> writers = new ArrayList<>();
+        for (int chunkIndex = 0; chunkIndex < 24; chunkIndex++) {
+            writers.add(fixture.writeChunk(chunkIndex, 100));
+        }
+        fixture.tail.disks.forEach(disk -> disk.setLatency(Duration.ofMillis(100), Duration.ofMillis(100)));
+        countSyncsOfTail();
+
+        long flushPoint = 100 + 32L * Packets.MAX_PAYLOAD_BYTES;
+        writers.forEach(writer -> {
+            deferPackets(writer, 100, 31);
+            writer.sendRange(flushPoint - Packets.MAX_PAYLOAD_BYTES, flushPoint);
+        });
+        fixture.waitUntil(() -> writers.stream().allMatch(writer -> writer.acknowledged.getFlushPoint() == flushPoint));
+
+        assertThat(syncCount).isLessThan(writers.size() * 2 / 3);
+    }
+
+    @Test
     void deletionSharesTheSyncOfALaterFlush() {
         fixture.tail.disks.forEach(disk -> disk.setLatency(SYNC_TIME, SYNC_TIME));
         // New replicas alternate between the two disks.

@@ -35,6 +35,9 @@ final class LogWriter {
     /** Bulk bytes stay out of a batch with urgent requests, unless they have done so this many times in a row. */
     private static final int MAX_SKIPPED_SLICE_COUNT = 3;
 
+    /** More queued appends than this that each fill a slice are a backlog. */
+    private static final int MAX_LARGE_APPEND_COUNT = 2;
+
     /** Charged per request, so that the byte limits bound the table too. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -329,23 +332,27 @@ final class LogWriter {
         nextAddress = Addresses.createAddress(Addresses.getSegment(nextAddress) + 1, 0);
     }
 
-    /** Of the appends that fill a slice it takes one, and lets other requests pass the rest. */
+    /**
+     * Small requests pass the appends that fill a slice, of which a batch takes one. A backlog of those fills the batch
+     * instead: otherwise an overload, which makes every append large, would lower the throughput and sustain itself.
+     */
     private void takeForegroundRequests(List<Request> requests) {
         int sliceBytes = getSliceBytes();
-        List<Request> passedRequests = new ArrayList<>(0);
-        boolean hasLargeAppend = false;
-        for (long takenBytes = 0; takenBytes < BatchBudget.MAX_BATCH_BYTES && !foregroundQueue.isEmpty(); ) {
+        ArrayDeque<Request> largeAppends = new ArrayDeque<>();
+        long takenBytes = 0;
+        while (takenBytes < BatchBudget.MAX_BATCH_BYTES && !foregroundQueue.isEmpty()) {
             Request request = foregroundQueue.remove();
-            boolean isLarge = request.isUrgent() && request.payloadBytes() >= sliceBytes;
-            if (isLarge && hasLargeAppend) {
-                passedRequests.add(request);
+            if (request.isUrgent() && request.payloadBytes() >= sliceBytes) {
+                largeAppends.add(request);
             } else {
-                hasLargeAppend |= isLarge;
                 requests.add(request);
                 takenBytes += request.payloadBytes() + REQUEST_OVERHEAD_BYTES;
             }
         }
-        passedRequests.reversed().forEach(foregroundQueue::addFirst);
+        boolean hasBacklog = largeAppends.size() > MAX_LARGE_APPEND_COUNT;
+        takeRequests(
+                largeAppends, hasBacklog ? Math.max(1, BatchBudget.MAX_BATCH_BYTES - (int) takenBytes) : 1, requests);
+        largeAppends.reversed().forEach(foregroundQueue::addFirst);
     }
 
     private static void takeRequests(ArrayDeque<Request> queue, int limitBytes, List<Request> requests) {
