@@ -12,6 +12,9 @@ The gateway still has to find the fragments. Each offset comes from the previous
 other. Sixteen threads therefore search parts of the file for `moof` and follow the boxes from there. A sequential pass uses
 their results as a cache, so a false signature inside media data cannot change the index.
 
+For 30 minutes in 1,800 fragments, the first frame takes 7.2 to 7.8 s without the index, 1.3 to 1.5 s while a new gateway
+builds it, and 0.3 s afterwards. The parallel search was not measured by itself, nor on hard disks, for which it is meant.
+
 ## What the index must list
 
 The first attempt already played and seeked in Chromium. Only counting ffmpeg's frames after a seek showed its gaps.

@@ -66,4 +66,10 @@ second failure for the end: 249 of 375 frames, with status 0. It now gets a larg
 
 Downloads have a limit of their own, and the oldest idle connection is closed for a new one. `TCP_NOTSENT_LOWAT` would bound
 a stalled download without limiting its window, but Java cannot set it. A fixed `SO_SNDBUF` does the same at the price of a
-limit per round trip.
+limit per round trip. 2,500 stalled downloads hold 0.95 GB, or 0.38 MB each; 4,900 used to hold 9 GB.
+
+## What plain ffmpeg still loses
+
+Through a SIGTERM it lost 3 to 42 frames, and through a SIGKILL as many, with medians of 17 and 28. A key frame interval of
+25 explains up to 24, and the flush interval up to 25 more after a kill. Three of the 15 losses after SIGTERM exceed 25
+frames, all in one run. Their cause was not found.
