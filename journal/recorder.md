@@ -51,6 +51,10 @@ A wrong guess: ffmpeg starts a Matroska cluster at every key frame. It does not 
 500 kbit/s that held for four key frames in a row. The frame count showed it as one unplayable file in six. Such a cluster's size
 is now rewritten as unknown, so that a file can end inside it.
 
+Two kinds of repeated frames appeared only with MP4, whose fragments arrive whole. A recorder that restarted within one fragment's
+time chose the start of its next file before the `moof` box that proves a key frame had arrived, and went back one fragment. And a
+stop within the first fragment had no header yet. Both now wait for the next fragment.
+
 A second wrong guess: the time between reading the pipe and writing the spool is too short to matter. On a busy machine, one
 SIGKILL in about 15 fell into it, and cost 40 frames: those in the lost read, and the rest of their group of pictures. `splice`
 moves the bytes in one system call, which takes from the pipe only what it has written. A test that kills a busy recorder four
@@ -73,3 +77,6 @@ One recorder of 8 Mbit/s over TLS, after 22 s, on a shared machine (MB; each row
 The JVM relocates its class cache by default, which turns 42 MB of shared pages into private ones. The rest of the resident
 memory is shared by all recorders of a machine, so a further feed costs the private column. A second cache was not worth its
 training run.
+
+With all changes, four recorders without TLS had 102 MB resident each, of which 51 MB were private, and a proportional set size of 57 MB.
+The released recorder beside them had 133, 102 and 112 MB. It copied 300 MB from a file in 1.6 s, and the new options take 1.8 s.

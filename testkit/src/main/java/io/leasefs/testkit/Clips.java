@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,18 @@ public final class Clips {
 
     public static byte[] encodeClip(int seconds, String outputOptions) throws IOException, InterruptedException {
         return runFfmpeg(SOURCE + " -t " + seconds + outputOptions + " -");
+    }
+
+    /** Returns the offset of the fragment with the given index in an MP4. */
+    public static int findFragment(byte[] clip, int fragmentIndex) {
+        ByteBuffer boxes = ByteBuffer.wrap(clip);
+        int remainingCount = fragmentIndex;
+        for (int offset = 0; ; offset += boxes.getInt(offset)) {
+            if (new String(clip, offset + Integer.BYTES, Integer.BYTES, UTF_8).equals("moof")
+                    && remainingCount-- == 0) {
+                return offset;
+            }
+        }
     }
 
     /** Asserts that the input decodes without an error or a corrupt packet, and returns each video frame's checksum. */

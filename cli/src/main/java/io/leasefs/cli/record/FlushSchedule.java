@@ -62,12 +62,16 @@ final class FlushSchedule {
 
     /** Returns false if the last boundary will be an entry point, or if no input arrives. */
     boolean isKeyFrameAwaited(ContainerFormat format, long nowMillis) {
-        return nowMillis - lastInputMillis < MAX_IDLE_MILLIS
+        return !isInputIdle(nowMillis)
                 && switch (format) {
                     case UNSTRUCTURED -> false;
                     case MPEG_TS -> true;
                     case FRAGMENTED_MP4, MATROSKA -> !isBoundaryEntryPoint();
                 };
+    }
+
+    boolean isInputIdle(long nowMillis) {
+        return nowMillis - lastInputMillis >= MAX_IDLE_MILLIS;
     }
 
     /** Predicts from the last group of pictures whether the next fragment starts with a key frame. */

@@ -184,11 +184,11 @@ public final class RecordCommand extends Subcommand {
 
     private void recordWithSpool(ClientConfig config, FileNames names) throws IOException {
         try (SpoolDirectory directory = spoolDirectory.isPresent()
-                        ? SpoolDirectory.openDirectory(spoolDirectory.get())
-                        : SpoolDirectory.openDefaultDirectory(config.clusterId(), path.toString());
-                LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
-                        .withOperationTimeout(SPOOLED_TIMEOUT)
-                        .withFlushTimeout(SPOOLED_TIMEOUT))) {
+                ? SpoolDirectory.openDirectory(spoolDirectory.get())
+                : SpoolDirectory.openDefaultDirectory(config.clusterId(), path.toString())) {
+            LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
+                    .withOperationTimeout(SPOOLED_TIMEOUT)
+                    .withFlushTimeout(SPOOLED_TIMEOUT));
             var spool =
                     new Spool(directory, config.clusterId(), path.toString(), spoolBytes.orElse(DEFAULT_SPOOL_BYTES));
             var splitter = new StreamSplitter(
@@ -215,6 +215,8 @@ public final class RecordCommand extends Subcommand {
                     throw new IOException(error.getMessage() + "; --take-over fences it", error);
                 }
             });
+            // Not after a failure: in an outage a close waits for seconds, in which nobody reads the input.
+            client.close();
         }
     }
 

@@ -172,6 +172,10 @@ final class SegmentUploader {
                         Math.max(record.getCheckpoint().getOffset(), segment.convertToOffset(file.getLength()));
             }
         }
+        // Only the frame after the recovered length tells whether the next file can start there.
+        while (!spool.waitForInputAfter(segment, recoveredOffset, POLL_INTERVAL)) {
+            opener.openFirstFile();
+        }
         SpoolPosition entryPoint = SegmentScanner.findEntryPoint(spool.getLog(), record, recoveredOffset);
         spool.restartSegment(segment, recoveredOffset, entryPoint);
         if (!segment.isAcknowledged()) {

@@ -181,6 +181,17 @@ final class Spool {
         return result;
     }
 
+    /** Returns whether the segment has ended or has a flush target after {@code offset}, and otherwise waits a while. */
+    @SuppressWarnings("WaitNotInLoop") // The caller polls.
+    synchronized boolean waitForInputAfter(Segment segment, long offset, Duration timeout) throws InterruptedException {
+        FlushTarget target = segment.flushTargets.peekLast();
+        if (segment.record.hasEndOffset() || (target != null && target.offset() > offset)) {
+            return true;
+        }
+        wait(timeout.toMillis());
+        return false;
+    }
+
     synchronized void acknowledgeFlush(Segment segment, FlushTarget target) throws IOException {
         segment.acknowledgedOffset = target.offset();
         segment.flushTargets.removeIf(candidate -> candidate.offset() <= target.offset());

@@ -47,7 +47,6 @@ final class SpoolingRecorder {
 
     /** Any thread may call it. */
     void requestStop() {
-        lastProgressNanoTime = System.nanoTime();
         isStopRequested = true;
         splitter.requestStop();
     }
@@ -157,7 +156,7 @@ final class SpoolingRecorder {
         }
         if (getDelayNanos() > OUTAGE_DELAY.toNanos()) {
             String message = "the cluster has acknowledged nothing for " + Units.formatDuration(OUTAGE_DELAY);
-            if (isStopRequested) {
+            if (isStopRequested && splitter.isStopped()) {
                 throw new IOException(message);
             }
             if (!isOutageReported) {

@@ -90,7 +90,7 @@ final class StreamSplitter {
                 && (live == null
                         || live.isRestored
                         || nowMillis >= stopDeadlineMillis
-                        || !schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis))) {
+                        || !shouldStopAtKeyFrame(live, nowMillis))) {
             stopAtBoundary();
         } else if (live != null && !live.segment.record.getIsRemainder() && schedule.isFlushDue(nowMillis)) {
             long offset = schedule.mayFlushAtBoundary(live.scanner.getFormat(), nowMillis)
@@ -207,6 +207,14 @@ final class StreamSplitter {
                 startSegment(live, live.lastEntryPoint, live.segment.record.getStreamStartOffset());
             }
         }
+    }
+
+    /** Until the second key frame, the header for a file that starts at a boundary is not known. */
+    private boolean shouldStopAtKeyFrame(LiveStream live, long nowMillis) {
+        boolean isHeaderUnknown =
+                !isHeaderless(live) && live.lastEntryPoint.getHeader().isEmpty();
+        return schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis)
+                || (isHeaderUnknown && !schedule.isInputIdle(nowMillis));
     }
 
     private void stopAtBoundary() {

@@ -122,6 +122,22 @@ class StreamSplitterTest {
     }
 
     @Test
+    void stopAfterFirstFragmentRepeatsNoFrame() throws Exception {
+        ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4));
+        int secondFragmentIndex = Clips.findFragment(clip.toByteArray(), 1);
+        splitter.addBytes(clip.substring(0, secondFragmentIndex).asReadOnlyByteBuffer());
+        splitter.requestStop();
+        splitter.runTimers();
+        splitter.addBytes(clip.substring(secondFragmentIndex, clip.size() / 2).asReadOnlyByteBuffer());
+        finishRecording();
+        restartRecorder();
+        splitter.addBytes(clip.substring(clip.size() / 2).asReadOnlyByteBuffer());
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+    }
+
+    @Test
     void refusesIndexOfAnotherVersionOrWithDamage() throws IOException {
         Path indexFile = directory.resolve("spool/index");
         byte[] index = Files.readAllBytes(indexFile);

@@ -7,6 +7,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,12 @@ public final class EditBatcher {
             ErrorCode.UNAVAILABLE,
             "this operation needs log format version %d, which not every metadata server has confirmed; upgrade and start all of them",
             LogFormat.CURRENT_VERSION));
+
+    /** Not retried: an edit that only serves monitoring would hold its session's window of pending edits meanwhile. */
+    private static final MetadataResponse FEEDS_UNSUPPORTED =
+            Responses.wrapFailure(UPGRADE_INCOMPLETE.getFailure().toBuilder()
+                    .setCode(ErrorCode.INVALID_ARGUMENT)
+                    .build());
 
     private final EventLoop loop;
     private final EditLog editLog;
@@ -73,7 +80,9 @@ public final class EditBatcher {
             return;
         }
         if (!canWriteCurrentFormat() && LogFormat.needsCurrentVersion(edit)) {
-            loop.execute(() -> callback.accept(UPGRADE_INCOMPLETE));
+            FeedEdit feedEdit = edit.getClientEdit().getFeed();
+            boolean isOptional = feedEdit.hasJoinFileId() || feedEdit.hasInterruptedFileId();
+            loop.execute(() -> callback.accept(isOptional ? FEEDS_UNSUPPORTED : UPGRADE_INCOMPLETE));
             return;
         }
         var proposal = new Proposal(edit, callback);

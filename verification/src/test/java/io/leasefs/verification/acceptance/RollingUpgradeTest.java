@@ -3,6 +3,7 @@ package io.leasefs.verification.acceptance;
 import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
@@ -12,7 +13,10 @@ import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FeedClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -138,6 +142,11 @@ class RollingUpgradeTest {
             cluster.commands()
                     .runCommand("admin", "maintenance", "start", "rack-0", "--timeout", "1s")
                     .assertFailure("needs log format version");
+            assertThatThrownBy(new FeedClient(cluster.client().getAsyncClient()).joinFeed("/feed", 1)::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            LeaseFsException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
         }
     }
 

@@ -8,6 +8,7 @@ import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.FileStatus;
 import io.leasefs.protocol.security.Permission;
+import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
@@ -19,6 +20,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -190,6 +192,25 @@ class SpooledRecordCommandTest {
     }
 
     @Test
+    void signalEndsRecorderInOutageAndKeepsSpool() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        server.pause();
+        try {
+            recorder.writeInput(CONTENT.generateBytes(1000, 500));
+            waitUntil("the outage is reported", () -> recorder.getErrorText().contains("the input waits in"));
+            recorder.sendSignal("TERM");
+            recorder.waitForExit().assertFailure("keeps 500 unacknowledged bytes");
+        } finally {
+            server.resume();
+        }
+        RunningCommand successor = startCommand();
+        successor.closeInput();
+        successor.waitForExit().assertSuccess();
+        assertRecorded(1500);
+    }
+
+    @Test
     void losesNoByteOfNamedPipeWhenKilledWhileReading() throws Exception {
         Path pipe = spool.resolve("pipe");
         cluster.commands()
@@ -213,6 +234,27 @@ class SpooledRecordCommandTest {
         }
         recorder.waitForExit().assertSuccess();
         assertRecorded(roundCount * roundBytes);
+    }
+
+    @Test
+    void restartBetweenTwoFragmentsRepeatsNoFrame() throws Exception {
+        byte[] clip = Clips.encodeClip(4, Clips.H264_AND_AAC + Clips.FRAGMENTED_MP4);
+        int fragmentOffset = Clips.findFragment(clip, 2);
+        RunningCommand recorder = startCommand();
+        recorder.writeInput(Arrays.copyOf(clip, fragmentOffset));
+        recorder.waitForAcknowledgement(fragmentOffset);
+        recorder.sendSignal("KILL");
+        recorder.waitForExit();
+
+        RunningCommand successor = startCommand();
+        waitUntil("the next file is open", () -> listFiles().size() == 2);
+        successor.writeInput(Arrays.copyOfRange(clip, fragmentOffset, clip.length));
+        successor.closeInput();
+        successor.waitForExit().assertSuccess();
+        for (FileStatus file : listFiles()) {
+            assertThat(Clips.decodeFrames("-i " + Files.write(spool.resolve("clip"), readFile(file))))
+                    .hasSize(50);
+        }
     }
 
     @Test
