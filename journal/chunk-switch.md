@@ -1,5 +1,7 @@
 # When a writer leaves a late pipeline
 
+[hedged-flush.md](hedged-flush.md) describes the writer that replaced this one.
+
 ## Problem
 
 A paused server, or one whose disk stalls, closes no connection. The writer sees only a late acknowledgement, and must

@@ -45,6 +45,8 @@ same holds for the first fault, which is why the launcher disables uncommon trap
 
 ## Huge pages, and sleeping after all
 
+The sleeping was later removed: it began at 128 active streams per server, and a server on hard disks has about 11. `e050499` has it.
+
 At 4,000 feeds a flush still cost 0.50 ms. In a profile of the chunk servers, a third of the samples were wake-ups and
 context switches, and the disk threads had a fifth. Server CPU in ms per flush, one run of 10 to 15 s each; L was busy.
 Q and L are defined in `docs/performance.md`.

@@ -127,6 +127,8 @@ page cache. Both cost a hard disk more than a loopback figure is worth.
 
 ## Receiving on the caller's thread
 
+This, and the adaptive read-ahead of the next section, were later removed: they gained only for cached reads over loopback. `e050499` has them.
+
 HDFS and the C program receive on the thread that consumes the bytes. That was first rejected as a second read path. It
 needs none if the caller runs the event loop: `LendableLoop` lends a stream's private loop to the thread that is blocked in
 `read`, and recalls it after 10 ms with fewer than four socket polls. Checksums, hedging, failover and TLS are the same code.

@@ -112,12 +112,12 @@ final class ChunkCreator {
         });
     }
 
-    /** Probes, logs and discards attempts. */
-    void advanceAttempts(boolean isUrgent) {
+    /** Probes, logs and discards attempts. A feed creates chunks so rarely that their observed latency may be stale. */
+    void advanceAttempts(boolean isUrgent, long maxBaseTimeoutNanos) {
         if (!awaitsReplicas()) {
             return;
         }
-        long baseTimeoutNanos = group.getCreateTimeout().getTimeoutNanos(0);
+        long baseTimeoutNanos = Math.min(group.getCreateTimeout().getTimeoutNanos(0), maxBaseTimeoutNanos);
         var states = new ArrayList<CreationQueue.Attempt>();
         for (Attempt attempt : attempts) {
             states.add(observeAttempt(attempt, states.size(), queue.getTimeoutNanos(baseTimeoutNanos)));

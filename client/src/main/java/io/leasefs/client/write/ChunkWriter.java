@@ -61,7 +61,9 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
     private long progressNanos = NEVER;
 
     private Phase phase = Phase.WRITING;
-    private boolean isReserveRequested;
+
+    /** Set when the first flush has ended, so that it does not wait behind the reserves when all feeds roll over at once. */
+    private boolean needsReserves;
 
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
         this.group = group;
@@ -107,7 +109,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
                 result.completeExceptionally(error);
             }
         });
-        isReserveRequested = true;
+        needsReserves = true;
         advanceStream();
     }
 
@@ -188,12 +190,14 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
             planner.recordFlush(loop.getNanoTime(), window.getFlushedLength());
         }
         WriteBuffer.State state = buffer.drainBatches(window);
+        needsReserves |= state.hasFlushed()
+                && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
         long hedgeDelayNanos = sender.sendPackets(state, creator.isLeaderAbsent(), nowNanos) - nowNanos;
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
         if (!state.isFinished() || !window.isEmpty()) {
             sealer.sealChunks();
-            creator.advanceAttempts(sender.needsChunk(nowNanos) || reserveResult != null);
+            creator.advanceAttempts(sender.needsChunk(nowNanos) || reserveResult != null, sender.getMaxCreationNanos());
             wakeUpNanos = replenishChunks(state, nowNanos);
         } else if (!sealer.isBusy()) {
             closeFile();
@@ -245,7 +249,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
                 allChunks.size(),
                 sender.getSuspectIds(nowNanos),
                 state.writtenOffset() - sender.getLimitOffset(),
-                (state.hasFlushed() || isReserveRequested) && !state.isFinished(),
+                needsReserves && !state.isFinished(),
                 reserveResult != null,
                 sender.needsChunk(nowNanos));
     }

@@ -98,6 +98,11 @@ final class PacketSender {
                 || (receivers.isEmpty() && !window.isEmpty());
     }
 
+    /** Returns how long packets wait for a chunk's creation, at most, before a suspect ends that attempt. */
+    long getMaxCreationNanos() {
+        return health.getStallNanos();
+    }
+
     Set<Long> getSuspectIds(long nowNanos) {
         long stallNanos = waitStartNanos == NEVER ? 0 : nowNanos - waitStartNanos;
         return group.getSuspects().getSuspectIds(health.getSuspectAgeNanos(stallNanos));
@@ -264,7 +269,7 @@ final class PacketSender {
             hedgeDeadlineNanos = probeStartNanos == NEVER ? nowNanos + 2 * timeoutNanos : hedgeDeadlineNanos;
             probeStartNanos = nowNanos;
         }
-        WriterChunk reserve = findHedgeTarget(newest.chunk, hasSuspect, nowNanos);
+        WriterChunk reserve = findHedgeTarget(nowNanos);
         if (reserve != null) {
             LOG.debug("Hedging {} with {}", newest.chunk.describeChunk(), reserve.describeChunk());
             hedgeObserver.run();
@@ -274,20 +279,24 @@ final class PacketSender {
         return nowNanos < probeStartNanos + timeoutNanos ? probeStartNanos + timeoutNanos : NEVER;
     }
 
-    /** Probes the late chunk and the reserves, and records the suspects that the answers so far show. */
-    private @Nullable WriterChunk findHedgeTarget(WriterChunk lateChunk, boolean hasSuspect, long nowNanos) {
+    /** Probes the receivers and the next reserves, and records the suspects that the answers so far show. */
+    private @Nullable WriterChunk findHedgeTarget(long nowNanos) {
         long overdueNanos = nowNanos - health.getProbeTimeoutNanos();
-        PipelineProbe probe = lateChunk.probePipeline(probeStartNanos, nowNanos);
-        if (probe.isAnswered()) {
-            hedgeDeadlineNanos = Math.min(hedgeDeadlineNanos, nowNanos);
-        }
-        if (probe.isAnswered() && !hasSuspect) {
-            probe.findLaggingMembers()
-                    .forEach(index -> group.getSuspects()
-                            .addSuspect(lateChunk.getMemberIds().get(index), Cause.DISK));
+        var undiagnosedIds = new ArrayList<Long>();
+        for (Receiver receiver : receivers) {
+            List<Long> memberIds = receiver.chunk.getMemberIds();
+            PipelineProbe probe = receiver.chunk.probePipeline(probeStartNanos, nowNanos);
+            if (probe.isAnswered()) {
+                hedgeDeadlineNanos = Math.min(hedgeDeadlineNanos, nowNanos);
+                if (!receiver.chunk.hasAnyMember(getSuspectIds(nowNanos))) {
+                    probe.findLaggingMembers()
+                            .forEach(index -> group.getSuspects().addSuspect(memberIds.get(index), Cause.DISK));
+                }
+            } else if (probe.getSendNanos() > overdueNanos) {
+                undiagnosedIds.addAll(memberIds);
+            }
         }
         chunks.getChunks().forEach(chunk -> chunk.suspectSilentMember(probeStartNanos, overdueNanos));
-        boolean isCauseKnown = probe.isAnswered() || probe.getSendNanos() <= overdueNanos;
         Set<Long> suspectIds = getSuspectIds(nowNanos);
         List<WriterChunk> reserves = chunks.listReserves();
         var states = new ArrayList<PipelineHealth.Reserve>();
@@ -298,7 +307,7 @@ final class PacketSender {
             states.add(new PipelineHealth.Reserve(
                     chunk.hasAnyMember(suspectIds),
                     chunk.probePipeline(probeStartNanos, nowNanos).isAnswered(),
-                    !isCauseKnown && chunk.hasAnyMember(lateChunk.getMemberIds())));
+                    chunk.hasAnyMember(undiagnosedIds)));
         }
         int index = PipelineHealth.chooseReserve(states);
         return index == PipelineHealth.NO_RESERVE ? null : reserves.get(index);

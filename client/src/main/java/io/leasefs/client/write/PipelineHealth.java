@@ -77,12 +77,17 @@ final class PipelineHealth {
         return delayNanos / 2;
     }
 
+    /** Returns the wait after which earlier observations, of suspects or of slow creations, no longer count. */
+    long getStallNanos() {
+        return DELAY_FACTOR * delayNanos;
+    }
+
     /**
      * Returns for how long a server stays a suspect, for a writer without a commit for {@code stallNanos}. In a small
      * cluster every pipeline may have an old suspect, so a long stall counts only those that were found during it.
      */
     long getSuspectAgeNanos(long stallNanos) {
-        return stallNanos < DELAY_FACTOR * delayNanos
+        return stallNanos < getStallNanos()
                 ? SuspectServers.MAX_AGE_NANOS
                 : Math.min(stallNanos, SuspectServers.MAX_AGE_NANOS);
     }

@@ -94,6 +94,32 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
     }
 
     @Test
+    void earlierSlowCreationsDoNotDelayRetryOfUrgentOne() throws IOException {
+        for (int index = 0; index < 4; index++) {
+            cluster.getChunkServers()
+                    .forEach(server -> server.getDisks().forEach(disk -> disk.stallFor(Duration.ofSeconds(1))));
+            AsyncWriter otherWriter = writerClient.createFile(PATH + index).getAsyncWriter();
+            cluster.waitForResult(otherWriter.reserveChunks());
+            cluster.runFor(Duration.ofSeconds(15));
+        }
+        var isolatedHeads = new ArrayList<SimulatedNode>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (isolatedHeads.isEmpty()
+                    && envelope.message() instanceof PipelineRequest request
+                    && request.hasCreate()) {
+                isolatedHeads.add(cluster.getNode(envelope.destination()));
+                cluster.isolateNode(isolatedHeads.getFirst());
+            }
+        });
+        for (int index = 0; index < 3; index++) {
+            cluster.isolateNode(getMembers(index).get(index));
+        }
+
+        assertFlushCompletesWithin(Duration.ofMillis(700));
+        assertThat(isolatedHeads).hasSize(1);
+    }
+
+    @Test
     void leavesPipelineWhoseMembersCannotReachEachOther() throws IOException {
         List<SimulatedChunkServer> members = getMembers(0);
         cluster.getNetwork()
