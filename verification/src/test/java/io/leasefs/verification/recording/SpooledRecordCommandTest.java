@@ -179,7 +179,7 @@ class SpooledRecordCommandTest {
             waitUntil("the input is in the spool", () -> getSpoolBytes() > 301_000);
             recorder.sendSignal("TERM");
             waitUntil("the signal is reported", () -> recorder.getErrorText().contains("termination signal"));
-            recorder.sendSignal("INT");
+            recorder.sendSignal("TERM");
             recorder.waitForExit().assertFailure("second signal");
         } finally {
             server.resume();
