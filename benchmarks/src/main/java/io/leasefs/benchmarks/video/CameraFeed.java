@@ -119,6 +119,12 @@ public final class CameraFeed implements AutoCloseable {
 
     /** Waits for the end of the video and for the recorder's exit, and decodes the files. */
     public FrameCount countFrames(LeaseFsClient client) throws IOException, InterruptedException {
+        while (!copier.isDone()) {
+            if (recorder.waitFor(Duration.ofMillis(100))) {
+                throw new IOException(
+                        "the recorder of %s exited before the end of the video: %s".formatted(name, readLog()));
+            }
+        }
         try {
             copier.get();
         } catch (ExecutionException error) {
