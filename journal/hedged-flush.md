@@ -97,6 +97,15 @@ creations of the start, minutes earlier. That timeout is now at most four hedge 
 
 With 1,000 feeds in one client on loopback, an inline roll-over took 458 ms against 224 at `e050499`, and 2.5 s against 0.7 with a paused leader,
 in one pair on a busy machine. Without the creation limiter, the reserves competed with the first chunks. A file now creates them after its first flush.
+That left a gap. One pair of `roll-over-inline:3150` on an idle 32-core machine, with a tmpfs, gave these worst waits in ms:
+
+| | Median flush | No fault | Leader killed | Leader paused | Server killed | Server paused |
+|---|---|---|---|---|---|---|
+| `e050499` | 17.5 | 262 | 749 | 1,083 | 159 | 602 |
+| `37bf33b` | 10.6 | 630 | 989 | 1,113 | 445 | 482 |
+
+So thousands of files that roll over inline in one client are slower than before. The removed limiter is the likely cause, but it was
+not isolated from the hedges and the other changes. The limiter never acted for a client with a few feeds.
 
 ## What failed
 
