@@ -66,6 +66,19 @@ a liveness check, three of them through a storm of the writer's probes. The othe
 - The fence answer of a server that had lost power counted until its connection timed out, a minute after an operator had removed it.
 - An empty replica of a chunk that was never logged stayed forever if a lost log batch had marked it as damaged.
 
+## A copy next to an offline disk
+
+A server keeps one replica per chunk, and deletes the other when a disk returns with a second. While that disk is offline the
+server reports no replica, so repair chose it as a target, and the copy then superseded bytes that no other server held. The
+100,000 seeds missed both sequences; a review of the rules that delete found them.
+
+- A copy of a prefix has the recovery's version, and superseded a complete replica that had missed the fence. A server now refuses
+  a prefix while it has an offline disk or a replica of that chunk.
+- A sealed copy superseded a longer replica that held committed bytes of the next chunk. While a chunk has a replica that is
+  kept for that reason, no server with an offline disk is a target.
+
+Preferring the longer of two replicas was rejected: it would replace a verified copy, which the leader has counted, by an unverified one.
+
 ## Accepted losses end at a flush point
 
 `accept-data-loss` used to keep every remaining byte, which could tear the tail. It now ends at the last flush point before

@@ -176,6 +176,11 @@ public final class ReplicaManager {
         });
     }
 
+    /** Returns whether the table has a replica of the chunk, or an offline disk may return with one. */
+    public boolean mayHoldReplica(ChunkId chunkId) {
+        return table.findReplica(chunkId) != null || volumes.hasOfflineDisk();
+    }
+
     /** Handles damage that a read found. Has no effect if {@code replica} was deleted, sealed or replaced since. */
     public void reportDamage(StoredReplica replica, IOException cause) {
         CompletableFuture<Void> handled = operations.submitOperation(

@@ -168,10 +168,17 @@ final class CopyPlanner {
         List<ServerState> excludedServers = new ArrayList<>();
         chunk.unknownReplicas.forEach(
                 replica -> excludedServers.add(replica.stream().getServer()));
+        boolean hasRetainedReplica = false;
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
-            if (deletes.isPending(replica.stream().getStorageId(), chunkId) || !retention.mayReplace(chunk, replica)) {
+            boolean isRetained = !retention.mayReplace(chunk, replica);
+            hasRetainedReplica |= isRetained;
+            if (isRetained || deletes.isPending(replica.stream().getStorageId(), chunkId)) {
                 excludedServers.add(replica.stream().getServer());
             }
+        }
+        if (hasRetainedReplica) {
+            // An offline disk may hold the same bytes, and its server deletes them in favor of a copy on another disk.
+            excludedServers.addAll(scope.directory().getServersWithOfflineDisk());
         }
         copies.tryStartCopy(
                 new CopyRequest(

@@ -58,6 +58,10 @@ public final class ServerDirectory {
                 .count();
     }
 
+    public Collection<ServerState> getServersWithOfflineDisk() {
+        return Collections.unmodifiableCollection(serversWithOfflineDisk);
+    }
+
     /** Returns whether a responsive server has a disk that has been out of service for less than {@code timeout}. */
     public boolean hasRecentlyOfflineDisk(Duration timeout) {
         return serversWithOfflineDisk.stream()

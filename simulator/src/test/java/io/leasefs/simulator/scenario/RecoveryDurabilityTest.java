@@ -14,6 +14,7 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
@@ -126,6 +127,67 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         recording.checkBytes(0, buffer.array());
         assertThat(listAlertKinds()).contains("chunks_missing");
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+    }
+
+    /** The server with the offline disk reports no replica, so it is a possible target for a copy of the prefix. */
+    @Test
+    void prefixCopyDoesNotSupersedeCompleteReplicaOnOfflineDisk() throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
+        Recording recording = startRecording(200_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        List<SimulatedDisk> disks = pipeline.stream()
+                .map(member -> findDisk(member, getPattern(recording, 0)))
+                .toList();
+        SimulatedDisk.Snapshot snapshot = disks.getFirst().takeSnapshot();
+        recording.flushBytes(800_000);
+        recording.getClient().crashProcess();
+        disks.getLast().setFailed(true);
+        assertThat(client.recoverLease(PATH)).isEqualTo(1_000_000);
+
+        pipeline.getFirst().crashProcess();
+        disks.getFirst().restoreSnapshot(snapshot);
+        wipeAndRestart(pipeline.get(1));
+        pipeline.getFirst().startProcess();
+        runForSeconds(20);
+        disks.getLast().setFailed(false);
+        runForSeconds(20);
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    /** Only the first chunk's replica on the offline disk keeps the last flush, which the recovery gives to the second chunk. */
+    @Test
+    void sealedCopyDoesNotSupersedeOverlappingReplicaOnOfflineDisk() throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
+        List<Envelope> sentAppends = recordSends(APPEND);
+        List<Envelope> deliveredAppends = recordDeliveries(APPEND);
+        // The flush reaches all members of the first chunk, and the head and the middle of the second.
+        MessageRule tailAppend = network.holdMessages(APPEND.and(_ -> deliveredAppends.size() >= 5));
+        var _ = recording.startFlush(1000);
+        waitForMatch(tailAppend);
+        var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
+        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
+        cluster.runFor(Duration.ofMillis(20));
+        recording.getClient().crashProcess();
+        disk.setFailed(true);
+        survivor.restartProcess();
+        runForSeconds(5);
+        network.holdMessages(Envelope.matchMessage(
+                ReadRequest.class, request -> request.getOffset() >= 500_000));
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        runForSeconds(5);
+
+        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
+        pipeline.stream().filter(member -> !member.equals(survivor)).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        network.removeRules();
+        disk.setFailed(false);
+        runForSeconds(20);
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
     }
 
     @ParameterizedTest
