@@ -48,9 +48,8 @@ final class FaultBudget {
         return damagedServers.size();
     }
 
-    /** Returns whether {@code server} may report a replica as missing or corrupt without a defect. */
-    boolean mayLackReplicas(SimulatedChunkServer server) {
-        return damagedServers.contains(server) || hadDiskOutage(server);
+    boolean isDamaged(SimulatedChunkServer server) {
+        return damagedServers.contains(server);
     }
 
     /** Returns whether a majority holds every committed entry without {@code member}. */

@@ -1,6 +1,5 @@
 package io.leasefs.simulator;
 
-import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.Protocols;
@@ -117,9 +116,6 @@ final class FaultInjector {
         pendingRepairs.values().forEach(Runnable::run);
         cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
-        if (budget.countDamagedServers() > 0) {
-            operator.acceptUnprovenEnds(() -> statistics.countEvent("accepted unproven ends"));
-        }
     }
 
     private void countDiskOperation(SimulatedChunkServer server) {
@@ -202,10 +198,6 @@ final class FaultInjector {
         SimulatedDisk disk = scheduler.drawElement(server.getDisks());
         if (kind == FaultKind.DISK_STALL) {
             disk.stallFor(duration);
-            // A server that starts during such a stall runs without the disk until it answers.
-            if (duration.compareTo(VolumeSet.START_TIMEOUT) >= 0) {
-                budget.recordDiskOutage(server);
-            }
             return () -> {};
         }
         disk.setFull(true);

@@ -72,7 +72,7 @@ public final class RandomizedRun {
         var workload = new Workload(cluster, budget, statistics);
         var faults = new FaultSchedule(cluster, budget, statistics);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            new ReplicaDurabilityChecker(server, budget::mayLackReplicas).startChecking(cluster.getNetwork());
+            new ReplicaDurabilityChecker(server, budget).startChecking(cluster.getNetwork());
         }
         if (!faults.canSilenceClients()) {
             new LiveLeaseChecker(cluster).startChecking();

@@ -19,7 +19,6 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,17 +51,17 @@ final class ReplicaDurabilityChecker {
     }
 
     private final SimulatedChunkServer server;
-    private final Predicate<SimulatedChunkServer> isDamaged;
+    private final FaultBudget budget;
     private final Map<ChunkId, ReplicaHistory> historiesByChunk = new TreeMap<>();
     private final Map<Envelope.StreamKey, ReplicaHistory> historiesByStream = new HashMap<>();
     private long acceptedTerm;
 
-    /** A disk that stalls during the start of its server is loaded after the full report. */
+    /** While a disk is offline, its replicas may be absent, and an older replica on another disk may be reported instead. */
     private boolean hasOfflineDisk;
 
-    ReplicaDurabilityChecker(SimulatedChunkServer server, Predicate<SimulatedChunkServer> isDamaged) {
+    ReplicaDurabilityChecker(SimulatedChunkServer server, FaultBudget budget) {
         this.server = server;
-        this.isDamaged = isDamaged;
+        this.budget = budget;
     }
 
     void startChecking(SimulatedNetwork network) {
@@ -72,7 +71,7 @@ final class ReplicaDurabilityChecker {
             }
         });
         network.observeSends(envelope -> {
-            if (envelope.source().equals(server.getHost()) && !isDamaged.test(server)) {
+            if (envelope.source().equals(server.getHost()) && !budget.isDamaged(server)) {
                 checkSend(envelope);
             }
         });
@@ -104,14 +103,16 @@ final class ReplicaDurabilityChecker {
             }
         } else if (envelope.message() instanceof ReportMessage message) {
             acceptedTerm = Math.max(acceptedTerm, message.getTermAccepted().getTerm());
+            if (message.hasHello()) {
+                hasOfflineDisk = message.getHello().getUsage().getFailedDisksCount() > 0;
+            } else if (message.getHeartbeat().hasUsage()) {
+                hasOfflineDisk = message.getHeartbeat().getUsage().getFailedDisksCount() > 0;
+            }
             message.getChanges().getReplicasList().forEach(this::checkReport);
             SimulatedChunkServer.visitReplicaReports(
                     message,
                     (chunkId, state) -> getHistory(chunkId.fileId(), chunkId.chunkIndex()).isSealed |=
                             state == ReplicaState.SEALED);
-            if (message.hasHello()) {
-                hasOfflineDisk = message.getHello().getUsage().getFailedDisksCount() > 0;
-            }
             if (message.getSlice().getIsLast() && !hasOfflineDisk) {
                 historiesByChunk.forEach((chunkId, history) -> checkPresence(
                         chunkId, history, server.getReportedReplicas().containsKey(chunkId)));
@@ -122,6 +123,12 @@ final class ReplicaDurabilityChecker {
     private void checkReport(ReplicaReport report) {
         var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
         ReplicaHistory history = getHistory(chunkId.fileId(), chunkId.chunkIndex());
+        // A read during an outage fails, so the server takes the replica for damaged. It must still keep it.
+        boolean hasOutageDamage =
+                budget.hadDiskOutage(server) && (report.getIsDamaged() || report.getState() == ReplicaState.CORRUPT);
+        if (hasOutageDamage || (hasOfflineDisk && (history.isSealed || report.getState() == ReplicaState.REMOVED))) {
+            return;
+        }
         checkPresence(chunkId, history, report.getState() != ReplicaState.REMOVED);
         if (!history.isRequired() || report.getState() == ReplicaState.SEALED) {
             return;

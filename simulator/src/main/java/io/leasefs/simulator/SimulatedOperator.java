@@ -1,7 +1,6 @@
 package io.leasefs.simulator;
 
 import io.leasefs.client.simulation.SimulatedCluster;
-import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
@@ -11,14 +10,12 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.protocol.wire.StuckRecovery;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
 import java.util.HashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Decommissions, recommissions and rebalances chunk servers, and repeats each command until the log agrees. */
 final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
@@ -29,7 +26,6 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private final EventLoop loop;
     private final Set<String> decommissionedNames = new HashSet<>();
     private boolean isRebalanceRequested;
-    private @Nullable Runnable acceptanceListener;
 
     SimulatedOperator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -50,25 +46,9 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
         return () -> isRebalanceRequested = false;
     }
 
-    /**
-     * From now on closes each file whose remaining replicas cannot prove their end. After the loss of the other replicas a
-     * torn write looks like damage. The checkers still require every acknowledged byte in such a file.
-     */
-    void acceptUnprovenEnds(Runnable listener) {
-        acceptanceListener = listener;
-    }
-
-    /** The committed state shows whether any other command took effect. */
     @Override
     public void onMessage(MetadataResponse response, ByteBuf payload) {
-        for (StuckRecovery recovery : response.getRecoveryPage().getRecoveriesList()) {
-            if (acceptanceListener != null && recovery.getCause().contains("is damaged")) {
-                acceptanceListener.run();
-                cluster.findLeader()
-                        .ifPresent(leader -> sendCommand(
-                                leader, AdminRequest.newBuilder().setAcceptDataLossFileId(recovery.getFileId())));
-            }
-        }
+        // The committed state shows whether the command took effect.
     }
 
     @Override
@@ -78,11 +58,6 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
 
     private void sendCommands() {
         loop.schedule(RETRY_INTERVAL_NANOS, this::sendCommands);
-        if (acceptanceListener != null && cluster.listFiles().stream().anyMatch(FileInode::isRecovering)) {
-            cluster.findLeader()
-                    .ifPresent(leader ->
-                            sendCommand(leader, AdminRequest.newBuilder().setListStuckRecoveriesAfterFileId(0)));
-        }
         if (isRebalanceRequested && cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() == 0) {
             cluster.findLeader()
                     .ifPresent(leader ->

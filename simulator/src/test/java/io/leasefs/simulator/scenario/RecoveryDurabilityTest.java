@@ -176,8 +176,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         disk.setFailed(true);
         survivor.restartProcess();
         runForSeconds(5);
-        network.holdMessages(Envelope.matchMessage(
-                ReadRequest.class, request -> request.getOffset() >= 500_000));
+        network.holdMessages(Envelope.matchMessage(ReadRequest.class, request -> request.getOffset() >= 500_000));
         assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
         runForSeconds(5);
 
