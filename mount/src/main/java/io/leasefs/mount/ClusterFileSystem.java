@@ -34,18 +34,26 @@ public final class ClusterFileSystem implements FuseOperations {
 
     private final LeaseFsClient client;
     private final long cacheLimitBytes;
+    private final boolean servesPrefixes;
     private final NodeTable nodes;
     private final AtomicLong lastHandleId = new AtomicLong();
     private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
     private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
 
-    /** Closed files of up to {@code cacheLimitBytes} go through the page cache, which slows their first read. */
-    public ClusterFileSystem(LeaseFsClient client, FilePath rootPath, long cacheLimitBytes) throws IOException {
+    /**
+     * Serves the directory {@code rootPath}.
+     *
+     * @param cacheLimitBytes closed files of up to this length go through the page cache, which slows their first read
+     * @param servesPrefixes whether a file whose end is unknown ends at its proven length, instead of waiting there
+     */
+    public ClusterFileSystem(LeaseFsClient client, FilePath rootPath, long cacheLimitBytes, boolean servesPrefixes)
+            throws IOException {
         FileStatus root = client.getStatus(rootPath.toString());
         if (!root.isDirectory()) {
             throw new IOException(rootPath + " is not a directory");
         }
         this.client = client;
+        this.servesPrefixes = servesPrefixes;
         this.cacheLimitBytes = cacheLimitBytes;
         this.nodes = new NodeTable(root);
     }
@@ -56,7 +64,8 @@ public final class ClusterFileSystem implements FuseOperations {
         if (name.getBytes(UTF_8).length > FilePath.MAX_NAME_BYTES) {
             throw new ErrnoException(ErrnoException.ENAMETOOLONG, path);
         }
-        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> client.getStatus(path));
+        // The kernel does not cache the length of a live file, so no program sees a lower bound from here.
+        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> client.getPrefixStatus(path));
         return createAttributes(nodes.recordLookup(status), status.length());
     }
 
@@ -80,7 +89,9 @@ public final class ClusterFileSystem implements FuseOperations {
                 }
             }
         }
-        FileStatus status = translateErrors(ErrnoException.ESTALE, () -> client.getStatus(node.status.path()));
+        String path = node.status.path();
+        FileStatus status = translateErrors(
+                ErrnoException.ESTALE, () -> servesPrefixes ? client.getPrefixStatus(path) : client.getStatus(path));
         if (status.inodeId() != node.identity.inodeId()) {
             throw new ErrnoException(ErrnoException.ESTALE, status.path());
         }
@@ -93,7 +104,7 @@ public final class ClusterFileSystem implements FuseOperations {
         LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openFile(node.status.path()));
         Node.Identity identity = node.identity;
         boolean hasChanged =
-                !identity.isGrowing() && (input.isFileOpen() || input.getLength() != identity.closedLength());
+                !identity.isGrowing() && (input.isFileOpen() || input.getKnownLength() != identity.closedLength());
         if (input.getFileId() != identity.inodeId() || hasChanged) {
             input.close();
             throw new ErrnoException(ErrnoException.ESTALE, node.status.path());
@@ -109,10 +120,10 @@ public final class ClusterFileSystem implements FuseOperations {
         OpenFile file = requireNonNull(openFiles.get(handleId));
         LeaseFsInputStream input = file.input();
         synchronized (input) {
-            boolean isPastKnownLength = offset + target.remaining() > input.getKnownLength();
-            long length = file.node().identity.isGrowing() && isPastKnownLength
-                    ? refreshLength(input)
-                    : input.getKnownLength();
+            // Proven bytes are returned at once, as a short read, while the end of the file is unknown.
+            long neededEndOffset = offset + (input.isLengthLowerBound() ? 1 : target.remaining());
+            boolean mayHaveMore = file.node().identity.isGrowing() && neededEndOffset > input.getKnownLength();
+            long length = mayHaveMore ? refreshLength(input) : input.getKnownLength();
             if (offset < length) {
                 target.limit((int) Math.min(target.limit(), length - offset));
                 input.seek(offset);
@@ -153,8 +164,10 @@ public final class ClusterFileSystem implements FuseOperations {
     }
 
     /** A deleted file may have had more bytes than the stream knows of, so its known length is no answer. */
-    private static long refreshLength(LeaseFsInputStream input) throws IOException {
-        return translateErrors(ErrnoException.ESTALE, input::refreshLength);
+    private long refreshLength(LeaseFsInputStream input) throws IOException {
+        return servesPrefixes && input.isLengthLowerBound()
+                ? input.getKnownLength()
+                : translateErrors(ErrnoException.ESTALE, input::refreshLength);
     }
 
     private static Attributes createAttributes(Node node, long length) {

@@ -31,6 +31,9 @@ public final class MountCommand extends ClientCommand {
             description = "Larger files bypass the page cache, which speeds up their first read (default: 64MiB).")
     Long cacheLimitBytes = 64L << 20;
 
+    @Option(names = "--prefix", description = "End a file whose recovery waits at its proven length.")
+    boolean servesPrefixes;
+
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         if (!Files.isDirectory(directory)) {
@@ -38,7 +41,7 @@ public final class MountCommand extends ClientCommand {
         }
         FuseSession session = FuseSession.mountDirectory(
                 directory.toRealPath(),
-                new ClusterFileSystem(client, rootPath, cacheLimitBytes),
+                new ClusterFileSystem(client, rootPath, cacheLimitBytes, servesPrefixes),
                 allowsOtherUsers,
                 ErrorMessages::printError);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

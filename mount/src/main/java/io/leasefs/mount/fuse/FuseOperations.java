@@ -41,7 +41,7 @@ public interface FuseOperations {
 
     FileHandle openFile(long nodeId) throws IOException;
 
-    /** Fills {@code target} from {@code offset} on. It has bytes remaining afterwards only if the file ended. */
+    /** Fills {@code target} from {@code offset} on. For a cached file, it has bytes remaining afterwards only if the file ended. */
     void readFile(long handleId, long offset, ByteBuffer target) throws IOException;
 
     void closeFile(long handleId);

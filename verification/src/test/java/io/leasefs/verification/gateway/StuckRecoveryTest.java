@@ -4,6 +4,7 @@ import static io.leasefs.verification.acceptance.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteStreams;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
@@ -12,12 +13,14 @@ import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.CommandRunner;
 import io.leasefs.verification.acceptance.RunningCommand;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +31,9 @@ import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a power cut with one server staying down, the proven part of a file in recovery is readable in every interface. */
 class StuckRecoveryTest {
@@ -143,6 +149,27 @@ class StuckRecoveryTest {
             assertThat(fileSystem.globStatus(new Path("/feeds/*")))
                     .extracting(FileStatus::getLen)
                     .containsExactly((long) provenBytes.length);
+        }
+    }
+
+    @ParameterizedTest(name = "servesPrefixes = {0}")
+    @ValueSource(booleans = {false, true})
+    void mountReadsProvenRangeAndPrefix(boolean servesPrefixes, @TempDir File directory) throws Exception {
+        RunningCommand mount = commands.startCommand("mount", directory.getPath(), "--prefix=" + servesPrefixes);
+        waitUntil("mount has printed a line", () -> mount.getErrorText().endsWith("\n"));
+        var file = new File(directory, PATH);
+        try (InputStream input = Files.newInputStream(file.toPath())) {
+            // readNBytes would ask for the file's length, which waits for the recovery.
+            byte[] bytes = new byte[provenBytes.length];
+            ByteStreams.readFully(input, bytes);
+            assertThat(bytes).isEqualTo(provenBytes);
+            if (servesPrefixes) {
+                assertThat(input.read()).isEqualTo(-1);
+                assertThat(file.length()).isEqualTo(provenBytes.length);
+            }
+        } finally {
+            mount.sendSignal("TERM");
+            mount.waitForExit().assertSuccess();
         }
     }
 
