@@ -6,7 +6,8 @@ measured against it. Its default store is a file per replica, and nothing in it 
 Everything was real: 3 metadata and 6 chunk server processes, and the load generator, pinned to 16 of the 32 vCPUs of
 an AMD EPYC KVM guest, on loopback, with one virtual disk (ext4) for all. Chunks were 8 MiB. One run each. **The machine
 was not quiet:** builds and tests held its load average at 30 to 50, partly on the same cores and the same disk, so the
-waits and the CPU times are upper bounds. `docs/performance.md` has the baseline again, alternated with a later commit.
+waits and the CPU times are upper bounds. [figures-of-the-first-release.md](figures-of-the-first-release.md)
+has the baseline again, alternated with a later commit.
 
 ```sh
 bin/leasefs bench feeds --feeds 500 --flush-size 32KiB --chunk-size 8MiB --duration 130s \

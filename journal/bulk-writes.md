@@ -3,7 +3,7 @@
 ## Problem and roofline
 
 One stream wrote 313 MB/s and sixteen wrote 510, on a device that takes 2.1 to 2.4 GB/s, or 700 to 800 MB/s for three
-replicas. Q and L are defined in `docs/performance.md`.
+replicas. Q and L are defined in [figures-of-the-first-release.md](figures-of-the-first-release.md).
 
 One stream had 8 MiB in flight, and sent nothing while a full chunk drained. Sending, the three device writes and the
 acknowledgement were therefore serial: 24 ms per chunk, of which the device needs 12. The earlier trial with 64 MiB chunks

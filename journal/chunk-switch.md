@@ -72,7 +72,7 @@ pause. Two causes were found by reading; the 4.4 s itself was not reproduced und
 Probing every late pipeline sooner was rejected on paper: under overload it adds three queries to every flush.
 
 With both, one run on the loaded machine (500 feeds, a kill and then a pause) went from 802 to 485 ms; the quiet figures
-are in `docs/performance.md`.
+are in [figures-of-the-first-release.md](figures-of-the-first-release.md).
 
 ## Creating chunks
 

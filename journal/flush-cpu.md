@@ -49,7 +49,7 @@ The sleeping was later removed: it began at 128 active streams per server, and a
 
 At 4,000 feeds a flush still cost 0.50 ms. In a profile of the chunk servers, a third of the samples were wake-ups and
 context switches, and the disk threads had a fifth. Server CPU in ms per flush, one run of 10 to 15 s each; L was busy.
-Q and L are defined in `docs/performance.md`.
+Q and L are defined in [figures-of-the-first-release.md](figures-of-the-first-release.md).
 
 | Change | L | Q | p50 wait |
 |---|---|---|---|

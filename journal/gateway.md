@@ -23,7 +23,7 @@ An upload never replaces a file: a camera that restarts with the same URL would 
 
 ## Timing
 
-The current figures are in `docs/performance.md`. Small files and large writes run at about the Java client's rate.
+The figures of 0.1.0 are in [figures-of-the-first-release.md](figures-of-the-first-release.md#http-gateway). Small files and large writes run at about the Java client's rate.
 There were three gaps.
 
 1. **The first upload after a start** took 0.89 and 0.93 s, against 0.12 to 0.21 s for the next ones. That matters most,

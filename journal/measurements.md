@@ -1,6 +1,6 @@
 # Measurements
 
-The first comparison with HDFS; [roll-over.md](roll-over.md) has the later work. `docs/performance.md` defines machines Q
+The first comparison with HDFS; [roll-over.md](roll-over.md) has the later work. [figures-of-the-first-release.md](figures-of-the-first-release.md) defines machines Q
 and L. `wait` is p50/p99/worst in ms, `cpu` is
 server + client ms per flush, and a row of numbers is each second's worst wait in ms.
 

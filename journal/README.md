@@ -1,0 +1,104 @@
+# Journal
+
+Each entry records one design decision or investigation: the problem, the options with their numbers, and what failed. An entry
+describes the code of its time. [The manual](../README.md#documentation) describes the present product.
+
+## Measurements
+
+- [reference-workload](reference-workload.md): why the main job is measured on a cluster with hard disks, and its runs
+- [figures-of-the-first-release](figures-of-the-first-release.md): the figures of 0.1.0, and the definitions of machines Q and L
+- [baseline](baseline.md): the first commit that ran the main job end to end
+- [measurements](measurements.md): the first comparison with HDFS, run by run
+- [many-machines](many-machines.md): 2,500 chunk servers and 9,000 separate recorders
+
+## Writing
+
+- [hedged-flush](hedged-flush.md): the hedged flush against a spare member, and what each of the writer's mechanisms gains
+- [chunk-switch](chunk-switch.md): the earlier writer, which left a late pipeline for good
+- [roll-over](roll-over.md): flush waits when all feeds start a new file
+- [bulk-writes](bulk-writes.md): the throughput of large writes
+- [flush-cpu](flush-cpu.md): the CPU time of a flush
+- [client-structure](client-structure.md): threads, memory and retries in the client
+- [container-boundaries](container-boundaries.md): flush points at the boundaries of MPEG-TS, MP4 and Matroska
+- [recorder](recorder.md): the spool, roll-over at key frames, and takeover
+
+## Reading and interfaces
+
+- [read-path](read-path.md): cached reads, `sendfile` and read-ahead
+- [gateway](gateway.md): the HTTP library and its threads
+- [http-uploads](http-uploads.md): truncated ffmpeg segments, resumable uploads and manifests
+- [browser-playback](browser-playback.md): a segment index for long fragmented MP4, and signed links
+- [s3-api](s3-api.md): S3 signatures without a secret on the gateway
+- [mount](mount.md): the FUSE binding, and files that grow or are replaced
+- [hadoop-compatibility](hadoop-compatibility.md): one adapter jar for Hadoop 3.3.4 and later
+- [other-paths](other-paths.md): small files, the Hadoop adapter and the start-up time of commands
+
+## Chunk servers and disks
+
+- [chunk-server-concurrency](chunk-server-concurrency.md): the order of packets and fences, and backpressure
+- [replica-store](replica-store.md): the store with a file per replica
+- [chunk-stores](chunk-stores.md): a file per replica against one shared log per disk
+- [defragmentation](defragmentation.md): rewriting small flushes contiguously
+- [full-disks](full-disks.md): the layout of a nearly full disk, checkpoints, start-up and heap
+- [disk-scheduler](disk-scheduler.md): one I/O scheduler per disk
+- [disk-health](disk-health.md): slow, hung and offline disks, and readers without a leader
+
+## Recovery and repair
+
+- [repair-and-recovery](repair-and-recovery.md): both as one reconciliation of reports with the log
+- [recovery-durability](recovery-durability.md): overlapping chunks, offline disks and damaged replicas
+- [lease-storms](lease-storms.md): 9,000 sessions that survive a pause, or expire together
+- [rebalancing](rebalancing.md): moving replicas to a new server
+- [maintenance-mode](maintenance-mode.md): restarting one failure domain at a time
+
+## Metadata servers
+
+- [metadata-state](metadata-state.md): immutable inodes and contiguous extents
+- [location-table](location-table.md): the locations of 940 million replicas in memory
+- [edit-throughput](edit-throughput.md): peak edit rates, and latency during checkpoints
+- [background-work](background-work.md): repair, deletion and `fsck` beside edits
+- [cold-start](cold-start.md): the reports after a restart of all metadata servers
+- [log-replay](log-replay.md): the same restart with a full log
+- [metadata-group-limit](metadata-group-limit.md): the size at which one Raft group ends
+- [full-file-system](full-file-system.md): deletes on a metadata disk that is full
+
+## Raft
+
+- [raft-log-storage](raft-log-storage.md): checksummed log files instead of RocksDB
+- [raft-failover](raft-failover.md): elections, and the bridge to the event loop
+- [leader-replacement](leader-replacement.md): replacing a silent or slow leader
+- [vote-gate](vote-gate.md): members that return with an old or empty disk
+- [membership](membership.md): membership changes, leadership transfer and rolling restarts
+- [backup-and-restore](backup-and-restore.md): a restore that reuses no id and deletes no newer replica
+
+## Access and retention
+
+- [security](security.md): tokens, grants and TLS
+- [protecting-footage](protecting-footage.md): the `record` permission, legal holds and the audit log
+- [retention-and-trash](retention-and-trash.md): the expiry clock, and reversible deletes
+- [sharing-the-trash](sharing-the-trash.md): dividing the trash's limit among directories
+
+## Runtime and tools
+
+- [runtime-and-protocol](runtime-and-protocol.md): event loops, and one connection abstraction
+- [transport](transport.md): the socket transport and its framing
+- [name-service](name-service.md): connections during a DNS outage
+- [monitoring](monitoring.md): metrics and the status page
+- [launcher-and-local-cluster](launcher-and-local-cluster.md): process identity, and builds on first use
+- [packaging](packaging.md): the release archive
+
+## Verification
+
+- [test-layout](test-layout.md): which module holds a test
+- [simulator](simulator.md): the deterministic simulator
+- [planted-mistakes](planted-mistakes.md): deliberate defects that the simulator must catch
+- [failure-scenarios](failure-scenarios.md): the public bugs of similar systems as scripted tests, and decommissioning
+- [black-box-harness](black-box-harness.md): the history checker and the feed benchmark
+- [black-box-runs](black-box-runs.md): the harness's runs, failed ones included
+- [power-loss](power-loss.md): power loss and partitions on separate machines
+- [promise-audit](promise-audit.md): all interfaces through all faults, checked against the guarantees
+- [fuzzing](fuzzing.md): reaching the code behind the checksums
+- [unflushed-tail-investigation](unflushed-tail-investigation.md): a recovered length that looked like no flush point
+- [durability-review](durability-review.md): a search for data loss that the simulator cannot see
+- [assumption-review](assumption-review.md): assumptions about libraries and the kernel, checked against their sources
+- [design-review](design-review.md): a reading of the whole code along one flush and one recovery
