@@ -21,7 +21,7 @@ give space back, and it scatters a replica.
 
 ## Decision
 
-The log is the default. The flush wait matters most, and on the customer's shape its p99 is a third of the file store's,
+The log is the default. The flush wait matters most, and on the reference deployment its p99 is a third of the file store's,
 and a twentieth or less during repair. It lost on cold reads of small flushes, on random deletions and on restart time,
 so the file store stays as an option. [Defragmentation and a sequential scan](defragmentation.md) have since reversed
 the first and the last. [Dedicated files](full-disks.md) have replaced the moving of extents for most sealed replicas.

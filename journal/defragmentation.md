@@ -12,7 +12,7 @@ compaction, the verification in a lease recovery and the scan at start-up all pa
 |---|---|
 | Read across the gaps of one replica | Not built. With 11 feeds of 8 Mbit/s on average, two flushes of a feed are 11 MB apart, and a seek costs 1 MB. |
 | Keep small flushes in memory, and write them again as one run | Not built. It saves the reads, but needs 1 MiB per slow feed, and a second mechanism for what a restart or a full budget misses. |
-| Segments of their own for the copies | Not built. It needs a second writer with its own syncs and accounting, to save dead bytes that are 2% of the log with the customer's mix. |
+| Segments of their own for the copies | Not built. It needs a second writer with its own syncs and accounting, to save dead bytes that are 2% of the log with the reference mix. |
 | Verify open replicas after the server listens | Not built. Every fence, report and read would need a state "not verified yet", and the seeks would remain. |
 | **Rewrite fragments in the background, and read many replicas in one sweep** | Chosen (`9100909`, `507afea`). |
 
@@ -20,7 +20,7 @@ The sweep merges the extent lists of many replicas by address, and joins extents
 Start-up, compaction and defragmentation all use it. A shared read that fails is repeated extent by extent, so a bad
 sector still costs only its owner.
 
-The limit of 132 KiB covers feeds up to 1 Mbit/s. By arithmetic on the customer's mix, those are 20% of the feeds and
+The limit of 132 KiB covers feeds up to 1 Mbit/s. By arithmetic on the reference mix, those are 20% of the feeds and
 1.7% of the bytes. Including 2 Mbit/s, which reads at 37 MB/s anyway, would rewrite 6% and leave as much dead space.
 
 ## Method
@@ -45,7 +45,7 @@ takes fewer than 120 reads. That bounds the seeks of a lease recovery near 1 s, 
 
 ## What it costs the flushes
 
-Flush p99 in ms at one disk, open loop, 20 to 50 s each, with a backlog of fragments. The customer's disk gets two
+Flush p99 in ms at one disk, open loop, 20 to 50 s each, with a backlog of fragments. A disk of the reference deployment gets two
 fragments per second, so it has a backlog for a few percent of the time. "Unpaced" has no pauses and no rate limit.
 
 | Disk | Feeds | Without | Paced (kept) | Unpaced |

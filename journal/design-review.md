@@ -1,7 +1,7 @@
 # Design review
 
-**Problem.** The code was written in parallel, module by module, and most of it had never been read as a whole. A model
-that had written none of it followed one flush and one lease recovery, and then searched the rest.
+**Problem.** The code was written module by module, and most of it had never been read as a whole. This review, by a model,
+followed one flush and one lease recovery, and then searched the rest.
 
 ## Method
 
