@@ -23,8 +23,8 @@ An upload never replaces a file: a camera that restarts with the same URL would 
 
 ## Timing
 
-The figures of 0.1.0 are in [figures-of-the-first-release.md](figures-of-the-first-release.md#http-gateway). Small files and large writes run at about the Java client's rate.
-There were three gaps.
+The figures of 0.1.0 are in [figures-of-the-first-release.md](figures-of-the-first-release.md#http-gateway). Small files and
+large writes run at about the Java client's rate. There were three gaps.
 
 1. **The first upload after a start** took 0.89 and 0.93 s, against 0.12 to 0.21 s for the next ones. That matters most,
    because ffmpeg can exit before its file exists. The gateway now preloads the client's classes and makes one call

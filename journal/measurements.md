@@ -1,8 +1,8 @@
 # Measurements
 
-The first comparison with HDFS; [roll-over.md](roll-over.md) has the later work. [figures-of-the-first-release.md](figures-of-the-first-release.md) defines machines Q
-and L. `wait` is p50/p99/worst in ms, `cpu` is
-server + client ms per flush, and a row of numbers is each second's worst wait in ms.
+The first comparison with HDFS; [roll-over.md](roll-over.md) has the later work.
+[figures-of-the-first-release.md](figures-of-the-first-release.md) defines machines Q and L. `wait` is p50/p99/worst in ms,
+`cpu` is server + client ms per flush, and a row of numbers is each second's worst wait in ms.
 
 - Short runs misled: Q's disk takes 2 GB/s for 12 to 30 GB and then about 500 MB/s. 300 feeds of 1 MiB/s ran at 20 ms for
   14 s and then fell behind, on both systems. HDFS was overloaded at 2,000 feeds of 32 KiB/s (p99 5.0 s in a 15 s run).

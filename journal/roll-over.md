@@ -5,8 +5,9 @@
 With files opened ahead, a roll-over held flushes for 330 to 600 ms, even without a fault. Inline, with a leader failure,
 it took 1.1 to 1.6 s. The causes were found with class-loading logs, collector logs and CPU samples per 100 ms.
 
-Figures are worst waits in ms from single runs. Q and L are defined in [figures-of-the-first-release.md](figures-of-the-first-release.md). V is a virtual machine of 8
-cores, too few for eleven JVMs; its runs differ by a factor of two.
+Figures are worst waits in ms from single runs. Q and L are defined in
+[figures-of-the-first-release.md](figures-of-the-first-release.md). V is a virtual machine of 8 cores, too few for eleven
+JVMs; its runs differ by a factor of two.
 
 ## Changes that were kept
 
