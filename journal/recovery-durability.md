@@ -75,7 +75,8 @@ server reports no replica, so repair chose it as a target, and the copy then sup
 - A copy of a prefix has the recovery's version, and superseded a complete replica that had missed the fence. A server now refuses
   a prefix while it has an offline disk or a replica of that chunk.
 - A sealed copy superseded a longer replica that held committed bytes of the next chunk. While a chunk has a replica that is
-  kept for that reason, no server with an offline disk is a target.
+  kept for that reason, no server with an offline disk is a target. That rule alone failed when the other two members were
+  rolled back, and so reported no overlap. It also applies while a later chunk within one chunk size has no confirmed holder.
 
 Preferring the longer of two replicas was rejected: it would replace a verified copy, which the leader has counted, by an unverified one.
 

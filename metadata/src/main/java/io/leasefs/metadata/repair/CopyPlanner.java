@@ -11,6 +11,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -176,9 +177,10 @@ final class CopyPlanner {
                 excludedServers.add(replica.stream().getServer());
             }
         }
-        if (hasRetainedReplica) {
-            // An offline disk may hold the same bytes, and its server deletes them in favor of a copy on another disk.
-            excludedServers.addAll(scope.directory().getServersWithOfflineDisk());
+        // A replica on an offline disk may hold bytes of a later chunk. Its server deletes it in favor of a copy.
+        Collection<ServerState> offlineServers = scope.directory().getServersWithOfflineDisk();
+        if (!offlineServers.isEmpty() && (hasRetainedReplica || retention.mayOverlapMissingChunk(chunkId, chunk))) {
+            excludedServers.addAll(offlineServers);
         }
         copies.tryStartCopy(
                 new CopyRequest(

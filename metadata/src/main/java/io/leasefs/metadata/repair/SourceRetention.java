@@ -1,13 +1,16 @@
 package io.leasefs.metadata.repair;
 
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Protects the {@link PartialReplicas} of other chunks. After a recovery, the only three copies of an acknowledged byte may
@@ -50,6 +53,23 @@ final class SourceRetention {
         return replica.report().getHasWriterVersion() || !chunk.isCoveredBy(replica) || mayReplace(chunk, replica);
     }
 
+    /** Returns whether an unreported replica of the chunk may hold bytes of a later chunk that has no confirmed holder. */
+    boolean mayOverlapMissingChunk(ChunkId chunkId, SealedChunkState chunk) {
+        SealedExtents extents = chunk.file.extents();
+        long limitOffset = chunk.startOffset + scope.directory().getChunkSizeBytes();
+        return IntStream.range(chunkId.chunkIndex() + 1, extents.getCount())
+                .limit(Protocols.MAX_OPEN_CHUNKS)
+                .takeWhile(index -> extents.getStartOffset(index) < limitOffset)
+                .filter(index -> !extents.isEmpty(index) && extents.getVersion(index) == chunk.version)
+                .anyMatch(index -> countConfirmedHolders(chunk.file, index) == 0);
+    }
+
+    private int countConfirmedHolders(FileInode file, int chunkIndex) {
+        var chunkId = new ChunkId(file.id(), chunkIndex);
+        var chunk = new SealedChunkState(file, chunkIndex, scope.replicas().getReplicas(chunkId));
+        return listConfirmedHolders(chunkId, chunk).size();
+    }
+
     private static boolean hasOutdatedReport(SealedChunkState chunk, TrackedReplica replica) {
         return replica.getState() == ReplicaState.UNSEALED && replica.getVersion() != chunk.version;
     }
@@ -57,11 +77,6 @@ final class SourceRetention {
     private boolean overlapsUnderReplicatedChunk(FileInode file, TrackedReplica replica, int minChunkIndex) {
         return PartialReplicas.streamOverlappedChunks(replica, file.extents())
                 .filter(chunkIndex -> chunkIndex >= minChunkIndex)
-                .anyMatch(chunkIndex -> {
-                    var chunkId = new ChunkId(file.id(), chunkIndex);
-                    var chunk = new SealedChunkState(
-                            file, chunkIndex, scope.replicas().getReplicas(chunkId));
-                    return listConfirmedHolders(chunkId, chunk).size() < chunk.requiredCount;
-                });
+                .anyMatch(chunkIndex -> countConfirmedHolders(file, chunkIndex) < Protocols.REPLICA_COUNT);
     }
 }

@@ -58,6 +58,10 @@ public final class ServerDirectory {
                 .count();
     }
 
+    public long getChunkSizeBytes() {
+        return chunkSizeBytes;
+    }
+
     public Collection<ServerState> getServersWithOfflineDisk() {
         return Collections.unmodifiableCollection(serversWithOfflineDisk);
     }

@@ -26,7 +26,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,11 +158,15 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     }
 
     /** Only the first chunk's replica on the offline disk keeps the last flush, which the recovery gives to the second chunk. */
-    @Test
-    void sealedCopyDoesNotSupersedeOverlappingReplicaOnOfflineDisk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealedCopyDoesNotSupersedeOverlappingReplicaOnOfflineDisk(boolean isRolledBack) throws IOException {
         startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
         Recording recording = startRecording(500_000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
+                .flatMap(member -> member.getDisks().stream())
+                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
         network.holdMessages(matchEdit(EditRequest::hasSealChunks));
         network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
         List<Envelope> sentAppends = recordSends(APPEND);
@@ -181,8 +187,20 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         runForSeconds(5);
 
         assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
-        pipeline.stream().filter(member -> !member.equals(survivor)).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        List<SimulatedChunkServer> lostMembers =
+                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
+        if (isRolledBack) {
+            // No server then reports a replica that overlaps the second chunk.
+            lostMembers.forEach(SimulatedNode::crashProcess);
+            lostMembers.stream()
+                    .flatMap(member -> member.getDisks().stream())
+                    .forEach(lostDisk -> lostDisk.restoreSnapshot(snapshots.get(lostDisk)));
+            lostMembers.forEach(SimulatedNode::startProcess);
+        } else {
+            lostMembers.forEach(RecoveryDurabilityTest::wipeAndRestart);
+        }
         network.removeRules();
+        runForSeconds(20);
         disk.setFailed(false);
         runForSeconds(20);
 
