@@ -85,3 +85,10 @@ Preferring the longer of two replicas was rejected: it would replace a verified 
 `accept-data-loss` used to keep every remaining byte, which could tear the tail. It now ends at the last flush point before
 the first missing byte. The log holds only the latest flush point, so if that one is lost, the leader asks the holders of
 the sealed chunks for an earlier one.
+
+## A gap in the extents
+
+Seed 7068 of 100,016 logged a recovery whose first extent did not start at the sealed length. The state machine refused it, so
+nothing was lost, but the file stayed in recovery. All three members of a chunk held bytes that began beyond every earlier
+chunk, and a later chunk had the bytes before them. Extents follow the order of the chunks, so preferring that fully
+replicated chunk left a gap. Such a chunk now gets no extent.

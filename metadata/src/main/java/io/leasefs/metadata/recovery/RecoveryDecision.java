@@ -47,9 +47,12 @@ sealed interface RecoveryDecision {
             length = Math.max(length, extent.getFlushPoint());
         }
         long coveredLength = sealedLength;
-        for (Progress extent : extents) {
-            if (extent.getStartOffset() <= coveredLength) {
-                coveredLength = Math.max(coveredLength, extent.getEndOffset());
+        // Extents follow the order of the chunks, so a chunk that starts beyond all earlier ones cannot get an extent.
+        List<ChunkEvidence> contiguousChunks = new ArrayList<>();
+        for (int index = 0; index < chunks.size(); index++) {
+            if (extents.get(index).getStartOffset() <= coveredLength) {
+                coveredLength = Math.max(coveredLength, extents.get(index).getEndOffset());
+                contiguousChunks.add(chunks.get(index));
             }
         }
         if (coveredLength < length && !acceptsLoss) {
@@ -61,7 +64,7 @@ sealed interface RecoveryDecision {
                 length = extent.getFlushPoint() <= coveredLength ? Math.max(length, extent.getFlushPoint()) : length;
             }
         }
-        return new CloseFile(length, assignExtents(sealedLength, length, chunks, extents));
+        return new CloseFile(length, assignExtents(sealedLength, length, contiguousChunks));
     }
 
     /**
@@ -69,8 +72,9 @@ sealed interface RecoveryDecision {
      * so repair keeps all copies until the chosen one has three replicas. It relies on the order of preference: a byte
      * goes to the last chunk that holds it, unless all three members of an earlier one are known to hold it.
      */
-    private static List<ChunkSeal> assignExtents(
-            long sealedLength, long length, List<ChunkEvidence> chunks, List<Progress> extents) {
+    private static List<ChunkSeal> assignExtents(long sealedLength, long length, List<ChunkEvidence> chunks) {
+        List<Progress> extents =
+                chunks.stream().map(ChunkEvidence::selectExtent).toList();
         List<ChunkSeal> seals = new ArrayList<>();
         long endOffset = length;
         for (int index = chunks.size() - 1; index >= 0; index--) {

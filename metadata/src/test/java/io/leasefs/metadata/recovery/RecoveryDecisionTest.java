@@ -69,6 +69,20 @@ class RecoveryDecisionTest {
     }
 
     @Test
+    void givesNoExtentToReplicatedChunkThatStartsBeyondEarlierChunks() {
+        FenceResult holder = createContinuous(100, 200, 0).toBuilder()
+                .setIsVersionDurable(true)
+                .build();
+        var chunks = List.of(
+                createEvidence(1, true, holder, holder, holder),
+                createEvidence(2, true, createContinuous(0, 150, 0)),
+                createEvidence(3, true, createContinuous(150, 260, 260)));
+
+        assertThat(decideRecovery(0, 0, chunks, false))
+                .isEqualTo(new CloseFile(260, List.of(createSeal(2, 0, 150), createSeal(3, 150, 260))));
+    }
+
+    @Test
     void givesOverlapToEarlierChunkThatAllMembersHold() {
         FenceResult holder = createContinuous(0, 180, 120).toBuilder()
                 .setIsVersionDurable(true)
