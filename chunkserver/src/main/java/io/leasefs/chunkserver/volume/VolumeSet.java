@@ -67,7 +67,7 @@ public final class VolumeSet {
     private int lastVolumeIndex;
 
     /** The disks that are in service again, and whose replicas are not all in the table yet. */
-    private int returningCount;
+    private final List<Volume> returningVolumes = new ArrayList<>();
 
     public VolumeSet(EventLoop loop, List<AttachedDisk> disks, ReplicaStores stores) {
         this.stores = stores;
@@ -154,7 +154,7 @@ public final class VolumeSet {
 
     /** Returns whether a configured disk is out of service. It may return with replicas that the server now lacks. */
     public boolean hasOfflineDisk() {
-        return returningCount > 0 || volumes.stream().anyMatch(Volume::isFailed);
+        return !returningVolumes.isEmpty() || volumes.stream().anyMatch(Volume::isFailed);
     }
 
     public boolean hasSlowDisk() {
@@ -215,7 +215,8 @@ public final class VolumeSet {
         ServerUsage.Builder usage = ServerUsage.newBuilder().setUptimeNanos(loop.getNanoTime() - startNanos);
         for (int index = 0; index < volumes.size(); index++) {
             Volume volume = volumes.get(index);
-            if (volume.isFailed()) {
+            // The leader takes a server without an offline disk to have reported all its replicas.
+            if (volume.isFailed() || returningVolumes.contains(volume)) {
                 long outageNanos = restorers.get(index).getOutageNanos();
                 if (!usage.hasDiskOfflineNanos() || outageNanos < usage.getDiskOfflineNanos()) {
                     usage.setDiskOfflineNanos(outageNanos);
@@ -257,8 +258,8 @@ public final class VolumeSet {
         replacedVolume = failedVolume;
         volumes.set(volumes.indexOf(failedVolume), volume);
         volume.storeState(getState());
-        returningCount++;
-        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningCount--);
+        returningVolumes.add(volume);
+        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningVolumes.remove(volume));
     }
 
     /** Returns whether the limit is reached, and logs the first time. */
