@@ -14,10 +14,13 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.InvariantViolation;
+import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,9 @@ final class ReplicaDurabilityChecker {
     private static final class ReplicaHistory {
         @Nullable
         Progress acknowledged;
+
+        /** The pipeline of {@link #acknowledged}. */
+        long pipelineId;
 
         int createCount;
         boolean isSealed;
@@ -54,6 +60,11 @@ final class ReplicaDurabilityChecker {
     private final FaultBudget budget;
     private final Map<ChunkId, ReplicaHistory> historiesByChunk = new TreeMap<>();
     private final Map<Envelope.StreamKey, ReplicaHistory> historiesByStream = new HashMap<>();
+    private final Map<Envelope.StreamKey, Long> pipelineIdsByStream = new HashMap<>();
+
+    /** The metadata servers whose current report stream has not named an offline disk. */
+    private final Set<SimulatedHost> hostsWithoutOutage = new HashSet<>();
+
     private long acceptedTerm;
 
     /** While a disk is offline, its replicas may be absent, and an older replica on another disk may be reported instead. */
@@ -83,6 +94,9 @@ final class ReplicaDurabilityChecker {
                     request.getCreate().getFileId(), request.getCreate().getChunkIndex());
             history.createCount++;
             historiesByStream.put(envelope.getStreamKey(request.getStreamId()), history);
+            pipelineIdsByStream.put(
+                    envelope.getStreamKey(request.getStreamId()),
+                    request.getCreate().getPipelineId());
         } else if (envelope.message() instanceof ReportCommand command) {
             command.getCopiesList()
                     .forEach(copy -> getHistory(copy.getFileId(), copy.getChunkIndex()).hasCopyCommand = true);
@@ -100,6 +114,8 @@ final class ReplicaDurabilityChecker {
             ReplicaHistory history = historiesByStream.get(envelope.getStreamKey(response.getStreamId()));
             if (history != null && (history.acknowledged == null || response.hasAcknowledged())) {
                 history.acknowledged = response.getAcknowledged();
+                history.pipelineId =
+                        pipelineIdsByStream.getOrDefault(envelope.getStreamKey(response.getStreamId()), 0L);
             }
         } else if (envelope.message() instanceof ReportMessage message) {
             acceptedTerm = Math.max(acceptedTerm, message.getTermAccepted().getTerm());
@@ -108,12 +124,18 @@ final class ReplicaDurabilityChecker {
             } else if (message.getHeartbeat().hasUsage()) {
                 hasOfflineDisk = message.getHeartbeat().getUsage().getFailedDisksCount() > 0;
             }
+            if (hasOfflineDisk) {
+                hostsWithoutOutage.remove(envelope.destination());
+            } else if (message.hasHello()) {
+                hostsWithoutOutage.add(envelope.destination());
+            }
             message.getChanges().getReplicasList().forEach(this::checkReport);
             SimulatedChunkServer.visitReplicaReports(
                     message,
                     (chunkId, state) -> getHistory(chunkId.fileId(), chunkId.chunkIndex()).isSealed |=
                             state == ReplicaState.SEALED);
-            if (message.getSlice().getIsLast() && !hasOfflineDisk) {
+            // A disk that returns during a full report has its replicas in the changes that follow.
+            if (message.getSlice().getIsLast() && hostsWithoutOutage.contains(envelope.destination())) {
                 historiesByChunk.forEach((chunkId, history) -> checkPresence(
                         chunkId, history, server.getReportedReplicas().containsKey(chunkId)));
             }
@@ -126,7 +148,11 @@ final class ReplicaDurabilityChecker {
         // A read during an outage fails, so the server takes the replica for damaged. It must still keep it.
         boolean hasOutageDamage =
                 budget.hadDiskOutage(server) && (report.getIsDamaged() || report.getState() == ReplicaState.CORRUPT);
-        if (hasOutageDamage || (hasOfflineDisk && (history.isSealed || report.getState() == ReplicaState.REMOVED))) {
+        // Another disk may still hold the empty replica of an earlier creation attempt.
+        boolean isOtherReplica = history.isSealed
+                || report.getState() == ReplicaState.REMOVED
+                || report.getPipelineId() != history.pipelineId;
+        if (hasOutageDamage || (hasOfflineDisk && isOtherReplica)) {
             return;
         }
         checkPresence(chunkId, history, report.getState() != ReplicaState.REMOVED);
