@@ -92,3 +92,13 @@ Seed 7068 of 100,016 logged a recovery whose first extent did not start at the s
 nothing was lost, but the file stayed in recovery. All three members of a chunk held bytes that began beyond every earlier
 chunk, and a later chunk had the bytes before them. Extents follow the order of the chunks, so preferring that fully
 replicated chunk left a gap. Such a chunk now gets no extent.
+
+## Seeds with the strict replica check
+
+With the per-server check also on for servers that had a disk outage, 30 further seeds of the 100,016 failed. In 26 the check
+took the empty replica of an earlier creation attempt, or a full report during an outage, for a loss. In four a returning disk
+was reported as online before its replicas were in the table. At `a4c9ff9` seeds 1 to 100,016 all pass.
+
+Two sequences are open, by reading only, and neither is scripted: a disk that returns while its server receives a sealed copy,
+and the rebalancer, which does not avoid servers with an offline disk. Both end in `ReplicaManager.addLoadedReplica`, which
+deletes one of two replicas of a chunk without a command. The exclusions in the planner treat symptoms of that deletion.
