@@ -8,11 +8,6 @@
   </parent>
   <artifactId>leasefs-benchmarks</artifactId>
 
-  <properties>
-    <!-- Two test JVMs on 32 cores: the emulated clusters need many cores while they start. -->
-    <forkCount>0.07C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.leasefs</groupId>

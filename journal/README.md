@@ -6,6 +6,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Measurements
 
 - [reference-workload](reference-workload.md): why the main job is measured on a cluster with hard disks, and its runs
+- [flush-on-a-network](flush-on-a-network.md): what a flush and a read wait for on separate machines, and the limits of those machines
 - [figures-of-the-first-release](figures-of-the-first-release.md): the figures of 0.1.0, and the definitions of machines Q and L
 - [baseline](baseline.md): the first commit that ran the main job end to end
 - [measurements](measurements.md): the first comparison with HDFS, run by run
@@ -40,6 +41,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [chunk-stores](chunk-stores.md): a file per replica against one shared log per disk
 - [defragmentation](defragmentation.md): rewriting small flushes contiguously
 - [full-disks](full-disks.md): the layout of a nearly full disk, checkpoints, start-up and heap
+- [write-behind](write-behind.md): random deletions on a full disk, and why holes are not punched
+- [chunk-server-start](chunk-server-start.md): the JVM's start, and loading millions of replicas
 - [disk-scheduler](disk-scheduler.md): one I/O scheduler per disk
 - [disk-health](disk-health.md): slow, hung and offline disks, and readers without a leader
 
@@ -81,6 +84,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Runtime and tools
 
 - [runtime-and-protocol](runtime-and-protocol.md): event loops, and one connection abstraction
+- [tls-cpu](tls-cpu.md): what TLS costs per byte, against the cipher and the copy
 - [transport](transport.md): the socket transport and its framing
 - [name-service](name-service.md): connections during a DNS outage
 - [monitoring](monitoring.md): metrics and the status page

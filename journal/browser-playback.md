@@ -28,6 +28,23 @@ The first attempt already played and seeked in Chromium. Only counting ffmpeg's 
 
 An index of a live file grows and shifts every later offset, so `?indexed` redirects to a URL that names one length.
 
+## The plain URL
+
+Users paste plain URLs into pages, and directory pages link to them, so `?indexed` alone left the usual case slow.
+
+| Option | Verdict |
+|---|---|
+| serve the index at the plain URL to everyone | changes the bytes of downloads, and of S3 and range clients |
+| serve it at the plain URL to media elements only | one URL with two sets of offsets; a cache or a player that mixes them gets garbage |
+| make directory pages link to `?indexed` | "save link as" would no longer give the stored file, and players on other pages gain nothing |
+| **redirect a media element's request for `bytes=0-` to `?indexed=LENGTH` (kept)** | one more round trip; each URL keeps one content |
+
+The redirect is safe only if the player then asks the target for every later range. The test shows that for Chromium, also when
+it opens the file as a document first. Other browsers were not tested, so the redirect also requires `Sec-CH-UA`.
+
+The plain URL went from 7.2 to 7.8 s to 1.40 s on a new gateway, and 0.35 s afterwards (one run; a second run on an oversubscribed
+host took 2.21 s and 0.50 s).
+
 ## Links
 
 The signature is a path component, not a query parameter. A player drops the query when it resolves the relative URLs of

@@ -185,3 +185,24 @@ and 2.7 times HDFS. The cause of the difference is unknown. One thread still ser
 - With 4 clients, `bench namespace` created and closed only 13,100 files per second on the VMs. That matches the client's
   limit of 32 close edits in flight per loop, at 10 ms each; it was not confirmed.
 - [log-replay.md](log-replay.md) covers the replay at a restart.
+
+## The tail was not the collector alone
+
+Three runs of 140 s on the same virtual machines, at full size with a pretouched heap. Each value is the median over the seconds
+without an image.
+
+| Collector | Pauses of the leader, ms | p50, ms | p99, ms |
+|---|---|---|---|
+| G1 | 12 to 27 | 10.0 | 29.6 |
+| G1 with 128 MB of young generation, cards of 128 bytes and low-priority compilers | 8 to 15 | 11.3 | 28.5 |
+| generational Shenandoah | under 1 | 11.6 | 27.7 |
+
+Without pauses the tail stayed, so the earlier diagnosis was incomplete. Shenandoah also [fails a cold start](log-replay.md#a-second-attempt-at-20-s),
+and G1 stays.
+
+A profile of the leader's loop at 1 ms showed one long task: the benchmark's own status request, once a second, for 9 to 25 ms. It
+describes 2,500 chunk servers and judges 9,000 open files. That is over 1% of the time, so it alone sets a p99. `bench edits` now asks for the
+server's own fields only. An `admin status` or a scrape of the leader's metrics still costs that much.
+
+The machines set the rest. Under this load a bare round trip took 2.2 to 2.9 ms at the median and 6.6 to 8.8 ms at p99, and a
+sync of 1.5 KB 1.9 and 6.0 ms. An edit needs two round trips and a sync.

@@ -27,8 +27,8 @@ disk's p99 from 102 to 85 ms. The model does not age the file system.
 
 - **Lifetimes** (`5f7b80e`, removed by `8a90769`). Each expected lifetime has its own log, and moved replicas go whole to segments
   of their own. The benchmark supplied exact lifetimes, which is the best case; the leader's hint was not built.
-- **Journal** (`compaction=eager`). Every sealed replica moves to its own file at once.
-- **Lazy journal** (the default). The same move, but only for replicas that outlive their neighbors, and only when the
+- **Journal** (`compaction=eager` until write-behind). Every sealed replica is read back and moved to its own file at once.
+- **Lazy journal.** The same move, but only for replicas that outlive their neighbors, and only when the
   space is needed. It came from building the journal: a move that happens at most once need not happen early.
 
 At 95% live; each cell is write amplification, disk busy and flush p99 in ms. The targets were no refused flush, 70% busy and
@@ -41,17 +41,14 @@ At 95% live; each cell is write amplification, disk busy and flush p99 in ms. Th
 | random | 4.58, 94%, 99; **40% refused** | 2.07, 84%, 94 | **1.81, 77%, 92** |
 | sudden | not run | **2.06, 84%, 94** | 1.86, 78%, 94; **17% refused during one fill** |
 
-The lazy journal is the default. It is within 6 points of the best in every steady state, and needs no hint, which a changed
+The lazy journal was chosen. It is within 6 points of the best in every steady state, and needs no hint, which a changed
 retention period or a legal hold would make wrong. Lifetimes win only when the hint is right, and cannot keep up otherwise.
-The journal is the only one that survives `sudden`: a disk that filled without deletions has its dead bytes spread over all
-segments, and must move 20 bytes to free one until much of it is in dedicated files. So the journal stays as a setting.
+Only the journal survives `sudden`: a disk that filled without deletions has its dead bytes spread over all
+segments, and must move 20 bytes to free one until much of it is in dedicated files.
 
-**Random deletions miss the 70% target in every layout,** and still take 72% at 60% live. With 5% of slack, three quarters
-of the bytes outlive their segment. Reading and writing those 8.5 MB/s takes 11% of the disk's time without any seek, on top of 56%.
-
-Two options were not built. Punching holes would copy nothing, but moves the fragmentation into the file system, which the model
-cannot judge. Overwriting recycled segments would make a sync one operation instead of three, but start-up tells a torn write from
-damage by its zeros.
+Random deletions missed the 70% target in all three. With 5% of slack, three quarters of the bytes outlive their segment.
+Reading and writing those 8.5 MB/s takes 11% of the disk's time without any seek, on top of 56%. So no tuning of a move could
+meet it, and [write-behind](write-behind.md) now avoids the read. That entry has the present figures, and those of punching holes.
 
 ### What each change gains
 
@@ -87,7 +84,8 @@ read of the checkpoint and of the replayed packets.
 | heap per replica, with the table by chunk | 111 to 123 bytes | 150 |
 
 A real server with the launcher's defaults also started on twelve directories of 375,000 tiny replicas each, and then had 512 MB
-of live heap: 114 bytes per replica. Its start was bound by the processor, and took 32 s on a busy machine.
+of live heap: 114 bytes per replica. Its start was bound by the processor, and took 32 s on a busy machine. [Later work](chunk-server-start.md)
+has shortened both starts.
 
 - Start-up opened every segment for its size. The sizes are now in the checkpoint, and a disk of 24 TB has segments of 1 GiB, so
   the listing takes 1.2 s. Dedicated files are listed only in the background.
@@ -108,6 +106,11 @@ A failed read of one batch table took the disk out of service, and a table that 
 replicas. Marking every open replica as damaged would be safe, but would report hundreds for one sector. So each batch repeats
 the previous table, for about 20 bytes per flush, and that rule remains for the last batch and for two adjacent losses. One case
 cannot be decided: a last table that the device has replaced with zeros looks like a write that never happened.
+
+That case stays within P1. The server then has the state before that batch, as after a rollback, and it has restarted, so its
+answer alone never settles a recovery. The recovery waits for all three members and merges their packets. `ZeroedLastWriteTest`
+zeroes the last write on two members, also wipes one of them or damages an earlier packet of the third, and gets every byte.
+A flush is lost only if its other two replicas are lost too. A second sync per batch would make that loss visible, but not prevent it.
 
 ## Power loss
 

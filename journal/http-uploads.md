@@ -13,7 +13,9 @@ reset and discards what it has not yet sent. ffmpeg exits with status 0. Two kin
 The second was found by adding that option to the test of the first. Over plain HTTP too, the 18th of 20 segments was cut
 and the rest never arrived. The price of having no tickets is a full handshake for every connection.
 
-A proxy sends responses of its own, so `-http_persistent` stays unsafe behind one.
+A proxy in HTTP mode needs each response before it forwards the next request, and passes it on. Behind it, 18 or 19 of 21 files
+arrived in three runs, without an error anywhere. The gateway cannot tell such an ffmpeg from another, because the proxy removes the
+`Connection` header. The recipe's proxy therefore forwards TCP, and hashes the request line itself; all 21 files then arrive.
 
 ## Resumable uploads
 
@@ -38,6 +40,9 @@ an expiry without a mechanism of their own. The random-edit test found one crash
 Closing the file after each `PATCH` would cost a chunk per request and end every follower. So a gateway keeps the writer
 between requests. A kept writer may have been fenced by another gateway without knowing it yet. Its next flush then fails,
 and the client repeats the request.
+
+A kept writer skipped the bytes that a client sent again, without comparing them. A client that replaced its partial frame got the
+old bytes acknowledged. A fragment can be too large to keep, so a checksum is compared, and a mismatch drops the writer.
 
 Once, by hand, two tus-js-client uploads of live MPEG-TS went through HAProxy while both gateways were killed in turn. Both
 files equalled their input byte for byte.
@@ -70,6 +75,18 @@ limit per round trip. 2,500 stalled downloads hold 0.95 GB, or 0.38 MB each; 4,9
 
 ## What plain ffmpeg still loses
 
-Through a SIGTERM it lost 3 to 42 frames, and through a SIGKILL as many, with medians of 17 and 28. A key frame interval of
-25 explains up to 24, and the flush interval up to 25 more after a kill. Three of the 15 losses after SIGTERM exceed 25
-frames, all in one run. Their cause was not found.
+The first measurement had 3 to 42 frames for both SIGTERM and SIGKILL. The reason for the equality was the benchmark: the local
+cluster killed a node after 10 s, exactly when the drain ended.
+
+A reset loses only the two frames in flight, but the new file's frames up to its first key frame cannot be decoded. So the time of the
+reset decides. The gateway cannot wait for the key frame, because ffmpeg would not send it again. It counts the frames between two key
+frames during the drain, and resets when the second last frame of a group starts. That frame is lost because only the next proves its
+end. The last one is lost because HAProxy closes without a reset, so that one more write succeeds. The write of the key frame fails,
+and the `fifo` muxer repeats it in the new file. All 15 measured feeds then lost exactly 2 frames.
+
+| Tried | Result |
+|---|---|
+| `flush_packets=1` for the inner muxer | no change; ffmpeg already writes each frame at once |
+| a fixed lead of two frames | by reasoning too late for 8 kHz audio, with which ffmpeg sends 3 or 4 frames at once. The lead is now the largest burst plus one |
+| resetting anywhere within that lead | one feed in six was reset at its end, and lost a whole group. Only the start of the lead is used |
+| HAProxy's `nolinger`, for a reset instead of a close | not used: it would also cut downloads |

@@ -78,3 +78,40 @@ cores. It measures all changes together. Its faults come a few seconds after a s
 
 So 0.5 s holds only for a process that has led before. The remaining 200 ms need a leader path that is compiled before
 the election: an ahead-of-time cache, or a rehearsal on a throwaway state. Neither was built.
+
+## A leader path that is compiled before the election
+
+JDK 25 stores method profiles in its ahead-of-time cache, and compiles a class's hot methods when the class is initialized. So
+`MetadataTrainingRun` leads several terms under load, and a server initializes its classes in the background after its start.
+The two were measured only together, with a training run of four terms; the final one has three, and about half the edits.
+
+`measure-metadata-group --failovers 4` on virtual machines of 8 cores, at full size with TLS. The table has the longest wait of
+any edit in ms. The run with the cache at 500 edits/s also gave compilers and workers a low priority, which was not kept.
+
+| Fault | Successor | 500 edits/s, no cache | 500 edits/s | 20,000 edits/s |
+|---|---|---|---|---|
+| killed | leads for the first time | 750 | not measured | not measured |
+| paused | leads for the first time | 490, 438 | 449, 440 | 696, 802 |
+| killed | has led before | 404 | 394 | 495 |
+
+The load started late, so two first kills fell into its warm-up; the script now starts it at a fixed time. These few runs do not
+resolve a gain of the cache. The successor led 0.23 to 0.36 s after the signal, and there was no other election. So 0.5 s
+holds at 500 edits/s, except in one kill without the cache. At 20,000 edits/s a first leadership needs another 0.4 to 0.5 s for the
+clients' new connections and the 6,000 edits that have queued up, against 0.25 s for a later one. That was not profiled again.
+
+The run at 20,000 edits/s failed its final check of the renamed files. The script had started its next load, which renames the same
+files, 23 s earlier; it now waits for the check.
+
+A refused connection could reveal a killed leader before the timeout. That was not built: the kernel closes a process's sockets only
+after it has freed its heap, and a paused leader sets the worst case anyway.
+
+## Telling the followers
+
+A leader with a slow link fell silent, and the followers then waited for their election timeout, which its slow heartbeats had
+raised to 350 ms. It now also sends each a probe that names its term, after which 20 ms of silence suffice.
+
+| Delay on the leader's link, at 20,000 edits/s | Longest wait before | Now |
+|---|---|---|
+| 100 ms | 0.88 s | 0.75 s, 0.35 s |
+| 150 ms | 1.07 s | 0.62 s, 0.58 s |
+| 200 ms | not run | 0.72 s |

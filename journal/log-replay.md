@@ -127,3 +127,49 @@ parallel, and the JVM's start and the replay are not.
 
 Reaching 20 s needs less work, not tuning: incremental images in place of the replay, and locations that a restarted
 server loads from its own disk and verifies by each chunk server's digest, in place of full reports.
+
+## A second attempt at 20 s
+
+`measure-metadata-group` repeats the restart. Two kinds of machines ran it, both with 8 cores per server, TLS and 9,000 writers.
+
+One server with 120 MB of log on an idle machine of 32 cores, whose other cores ran the emulators, alternately:
+
+| | Image loaded, s | View, s | CPU seconds |
+|---|---|---|---|
+| before the changes below | 6.7, 6.9, 7.0 | 17.0, 16.8, 16.2 | 105, 103, 101 |
+| with all of them | 6.3, 5.6, 5.7 | 15.8, 15.3, 16.0 | 98, 99, 101 |
+
+So that machine met the target already, and the changes gain 6%. Three virtual machines on shared hosts, with 96 MB of log, need
+116 to 203 CPU seconds for the same work. Their tunnel and stolen time take another 1 to 1.5 cores. Each value is one restart:
+
+| Code | JVM options | View, s | The leader's CPU seconds |
+|---|---|---|---|
+| before | no cache | 32.1 | 171 |
+| before | ahead-of-time cache | 28.5 | 150 |
+| before | the cache, low priority for workers and compilers, and options of the last table | 30.8 to 37.0 | 169 to 203 |
+| new merge, replay queued in batches of 256 KiB | the cache; chosen | 24.1, 24.6, 33.2 | 133, 138, 184 |
+| the same | and less inlining, and promotion at the first collection | 29.5, 29.6, 25.0, 23.6 | 152, 148, 126, 116 |
+| the same | and low priority | 24.0, 35.2, 31.5 | 117, 184, 163 |
+
+The time follows the CPU seconds, at about 5.3 of them per second, and those vary by 60% between identical starts. No option
+is resolved by that. A profile there had 33 to 40 CPU seconds in gRPC and TLS, 40 in workers, 19 to 25 in the collector and 18 to
+21 in compilers, and no method above 7. The target is missed on such machines, and a slow start still exceeds 30 s.
+
+| Change | Why, and its own gain |
+|---|---|
+| Slices are decoded in bulk and recorded without buckets. A server's only slot needs no lookup of the other slots' owners | One thread, in ns per replica: 11 against 13.5 for 256 slices, equal for 16, and 85 to 157 against 180 for one. It also removes a class. |
+| The loop's next replay batch is always queued | The loop had replayed for only 3.7 CPU seconds in 12 s, because each batch needed two wake-ups on busy cores. Not timed alone. |
+| Batches of 64 KiB, and 512 slices in transit | With two batches of 256 KiB queued, the view came 1 to 6 s after the leader instead of 0.6 s, on cores that were a third idle: each pull waits for the loop. On the idle machine that gap is now 0.3 s, as before. The rows above precede this change. |
+| An elected member hands over to one that has finished the replay | In one start a follower was ready after 25 s and the leader after 36 s. The rows above precede this change too, and only a test covers it. |
+| Most files share one array of version runs after a load | One object and 32 bytes less per file. Not timed alone. |
+
+| Attempt | Result |
+|---|---|
+| A merge on flat arrays of a run's words, with the decoder inlined | 6 to 11 ns per replica for 256 slices, but 600 to 1,100 for one, and a second copy of the slice format. |
+| `-XX:MaxInlineLevel=6 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000` | Idle machine, side by side, with the cache, low priority and huge pages: 22.0, 16.3, 16.9 s against 21.3, 17.1, 16.6. |
+| Two compiler threads | The same comparison: 23.0, 18.1, 17.0 s. |
+| `-XX:ThreadPriorityPolicy=1` with low priority for workers and compilers | Idle machine: a leader after 17.4, 16.9, 14.5 s against 16.9, 15.7, 15.6. |
+| Transparent huge pages | A leader after 15.7, 15.0, 13.6 s in those starts. In one other start the image took 3 s longer. Left off. |
+| Generational Shenandoah | No leader within 37 s on the virtual machines. |
+| Replaying before the election, up to a commit index that each entry carries | Not built. After an override of the vote gate, a returning member must be able to drop committed entries, which it could not do once it has applied them. |
+| Delaying the clients' handshakes until the view is complete | Not built. The view would come earlier, and the last writer later. |

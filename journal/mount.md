@@ -32,5 +32,65 @@ One file of 2 GB over TLS, from the servers' page cache, on an idle 32-core virt
 raises it, and it was slower. The likely cause is that two threads then deliver a handle's reads out of order, and each
 backward seek discards the client's own read-ahead.
 
-The page cache costs a third of the first read, which is the only read of most large recordings, and gains tenfold on
-later ones. So files of up to 64 MiB are cached and larger ones are not; `--cache-limit` moves the boundary.
+The first decision was to cache files of up to 64 MiB and to read larger ones directly. But a direct read costs two thread
+switches whatever its size, so reads of 32 KiB got 26 to 30% of the Java client's rate.
+
+The guess about the order was right. A handle now keeps the bytes that a short forward seek passes over, and serves the late read
+from them. On a busy machine, for guidance only, that took cached reads of 32 KiB from 540 to 600 MB/s (synchronous) to 910 to 1,200.
+
+| Option | Verdict |
+|---|---|
+| poll `/dev/fuse` after a reply | not built: the idle threads would have to stop reading it, and it occupies a core |
+| push read-ahead into the page cache with `notify_store` | not built: it blocks on pages that a pending read has locked |
+| **the page cache for every closed file, with asynchronous read-ahead (kept)** | one rate for every read size, `mmap` works, and a second read is ten times as fast |
+
+| MB/s, first read of 1 GB over TLS | Java client | 32 KiB | 128 KiB | 1 MiB |
+|---|---|---|---|---|
+| direct I/O | 1,823 | 468, 495 | 1,259 | 1,377, 1,498 |
+| page cache | 2,042 | 1,031, 1,065 | 1,086 | 1,027, 1,058 |
+
+The price is a quarter of the rate for reads of 1 MiB; `--cache-limit` restores it. These figures and those below are from the last
+of three alternated runs on a virtual machine of 32 cores. The host was oversubscribed during the first two, in which the Java client
+ranged from 166 to 1,090 MB/s, and reads of 32 KiB got 25 to 47% of it through the page cache.
+
+A cold seek with a read of 256 KiB was compared only on a busy machine. Through the cache, three passes of 200 seeks each had medians of 5.7
+to 9.6 ms and a p99 of 30 to 55 ms, against 5.8 to 12.9 ms and 31 to 149 ms with direct I/O.
+
+On an idle machine, three passes through a new mount had medians of 15.3, 10.9 and 7.8 ms, and a p99 of 137, 31 and 27 ms. The one
+earlier run with direct I/O had 5 ms and 44 ms, so the cache may cost a few milliseconds.
+
+## Small files
+
+`cp -r` handles one file at a time. A trace showed three equal waits per file: the lookup and the open at the leader, and the read at
+a chunk server. The open must ask the leader, because it has to find the file that the path names now. The other two can be
+prefetched.
+
+| Option | Verdict |
+|---|---|
+| `readdirplus` | not built: `cp -r` reads all names first, so the attributes expire after 1 s, before most are used |
+| fetch every small file of a listed directory | not built: browsing a directory would load disks that flushes wait for |
+| **predict from three consecutive accesses in name or inode order (kept)** | fetches at most 16 entries that are not used |
+
+| Files of 37 KB per second, two passes | Before | After |
+|---|---|---|
+| `ls -l` on the mount (one pass) | 858 | 4,506 |
+| `cp -r` from the mount | 160, 222 | 203, 269 |
+| `put -r`, with 128 instead of 16 small files at a time | 292, 347 | 521, 561 |
+| `get -r`, the same (one pass) | 475 | 667 |
+
+**Wrong guess:** that `cp -r` would be three times as fast with one wait of three. A second trace shows that the lookup and the read are gone, and the open
+is now 80% of a file's time. Starting the prefetches in groups, so that fewer opens wait behind one at the leader, gained
+nothing measurable: three passes on an idle machine then gave 146, 232 and 235 files per second, and `put -r` 408 to 510. The rates of `put -r` and `get -r` include the start
+of a JVM, and the "after" column includes the servers' ahead-of-time cache and other changes of the same period.
+
+## All interfaces at `64df95c`
+
+`benchmarks/scripts/measure-interfaces` reads one cached file of 2 GB and 1,000 files of 37 KB over TLS, on an idle machine of 32 cores.
+
+| | Java client | mount | `leasefs cat`, `get -r` | HTTP | S3, with rclone |
+|---|---|---|---|---|---|
+| large file, MB/s, three reads | 1,851 | 1,290 to 1,630 | 520 to 810 | 560 to 690 | 540 to 620 |
+| small files per second | | 168 | 483 | | 770 |
+
+The mount's rate is for reads of 128 KiB or more; reads of 32 KiB get 510 to 590 MB/s. A cold seek and a read of 256 KiB through
+it take 5 ms at the median and 44 ms at p99.

@@ -246,6 +246,22 @@ A profile at 20 GB/s afterwards, with `TCP_CORK`:
 | 8% | the metadata servers, for 300 opens per second; compilers and collectors |
 | 7% | idle |
 
+## Sixteen streams without private loops
+
+After `e050499`, 16 cached streams on loopback fell from 29 to 15 GB/s. Each client was run against each cluster, without TLS,
+three times on an idle machine of 32 cores. The host withheld CPU time from the first run on the old servers, and from the first two on the new.
+
+| Client | Servers | GB/s | Servers, core-seconds per GB | Client, core-seconds per GB |
+|---|---|---|---|---|
+| `e050499` | `e050499` | 27.9, 31.6, 33.4 | 0.31, 0.29, 0.28 | 0.44, 0.39, 0.37 |
+| `e050499` | new | 24.6, 18.4, 31.9 | 0.34, 0.36, 0.28 | 0.42, 0.46, 0.37 |
+| new | `e050499` | 15.3, 15.4, 16.7 | 0.37, 0.36, 0.33 | 0.72, 0.71, 0.66 |
+| new | new | 16.6, 17.0, 16.0 | 0.33, 0.33, 0.35 | 0.67, 0.65, 0.68 |
+
+The loss follows the client, and the new servers cost no more per byte. The client is back at the rate that it had before it received on
+the caller's thread with 2 MiB of read-ahead, both of which `7a9bcf4` removed; that commit was not timed by itself. The small read-ahead
+applied only to responses within 1 ms. What remains is at most 0.3 core-seconds per GB on the reader's own machine, so nothing was restored.
+
 ## Readers beside feeds
 
 500 feeds of 32 KiB/s with 50 followers, 10 s each, one run each on one cluster:

@@ -33,10 +33,23 @@ A replica of another chunk is a source only if it has the same writer. The versi
 below the chunk's: such a replica has either missed the fence, or was fenced by the previous recovery and has a tail with
 other bytes. One bit in the report, `has_writer_version`, tells them apart.
 
+An audit on real processes lost such an unacknowledged suffix of 284 bytes: its chunk had waited for 16 s behind the repairs of
+earlier faults, and then exactly its two holders were rolled back. A chunk with two replicas and a lagging third now precedes all
+others with two. Waiting for a third holder before the close was rejected for the reason in the table.
+
 ## Offline disks
 
 A server that has a disk out of service marks "absent" as not final, and the leader fences again every 3 s. A disk is
 destroyed only when an operator formats its replacement or removes it from the configuration.
+
+An offline disk at first postponed the repair of every chunk with two replicas, because nobody knew what it held. Each metadata
+server now remembers the chunks that vanished from a server since its disk went offline, from the reports of removal or from the
+sweep that retires the server's previous report. Those chunks wait in a queue level of their own. Keeping the old report alive, as
+for a silent server, was rejected: its replicas would count, and a chunk with one replica left would wait too. A metadata server
+that has never seen the disk, as after a power cut, still postpones all of them; otherwise each late mount would be copied at once.
+
+The old rule had a leak: a chunk that had just been sealed was copied anyway. A test on real processes depended on it, and stalled
+once the rule was exact. Only sealed replicas are therefore awaited, and `admin declare-dead` ends the wait.
 
 A read error may be a bad sector or an outage that the server has not noticed yet. A replica with a read error therefore
 answers finally only if the fence could also write to its disk.
@@ -66,19 +79,30 @@ a liveness check, three of them through a storm of the writer's probes. The othe
 - The fence answer of a server that had lost power counted until its connection timed out, a minute after an operator had removed it.
 - An empty replica of a chunk that was never logged stayed forever if a lost log batch had marked it as damaged.
 
-## A copy next to an offline disk
+## Two replicas of a chunk on one server
 
-A server keeps one replica per chunk, and deletes the other when a disk returns with a second. While that disk is offline the
-server reports no replica, so repair chose it as a target, and the copy then superseded bytes that no other server held. The
-100,000 seeds missed both sequences; a review of the rules that delete found them.
+A server used to keep one replica per chunk, and deleted the other when a copy arrived or a disk returned with a second. While
+that disk is offline the server reports no replica, so it is a target for copies, and the copy then superseded bytes that no other
+server held. 100,000 seeds missed this; a review of the rules that delete found it. Four sequences are scripted in
+`RecoveryDurabilityTest`: a prefix copy, a sealed copy, a disk that returns during the copy, and the rebalancer.
 
-- A copy of a prefix has the recovery's version, and superseded a complete replica that had missed the fence. A server now refuses
-  a prefix while it has an offline disk or a replica of that chunk.
-- A sealed copy superseded a longer replica that held committed bytes of the next chunk. While a chunk has a replica that is
-  kept for that reason, no server with an offline disk is a target. That rule alone failed when the other two members were
-  rolled back, and so reported no overlap. It also applies while a later chunk within one chunk size has no confirmed holder.
+| option | result |
+|---|---|
+| Keep the longer of the two | It replaces a verified copy, which the leader has counted, by an unverified one |
+| Exclude servers with an offline disk from risky copies | Built first, as three guards. Each fixed one sequence, and the last two sequences still lost the last flush |
+| Refuse every copy while a disk is offline | Safe, but a cluster of three servers would repair nothing until an operator replaces the disk |
+| Report one replica at a time, and reveal the next after a delete | The hidden one serves no read, and a repeated delete removes both |
+| **Keep both, report both, and let the leader delete** | Chosen. The three guards are gone, and so is the rule that a copy must not replace an overlapping replica |
 
-Preferring the longer of two replicas was rejected: it would replace a verified copy, which the leader has counted, by an unverified one.
+The displaced replica becomes a *duplicate*: the leader sees it as one more stale replica, and the rules for those apply. A server
+deletes by itself only a replica without packets, or a sealed one beside an undamaged replica of the same extent. Otherwise a
+returning disk in a small cluster would turn hundreds of thousands of sealed replicas into tracked ones.
+
+A command in flight can meet another replica than the one that the leader judged. A delete therefore names that replica, and any
+other only becomes a duplicate. A seal names the end that the leader saw, and does not cut a longer fenced replica.
+
+The list of sources for a chunk is limited to nine. It was cut by distance from the chunk, so nine short replicas of hedged chunks
+could hide the only long one. The sources that cover the most now come first.
 
 ## Accepted losses end at a flush point
 
@@ -99,6 +123,5 @@ With the per-server check also on for servers that had a disk outage, 30 further
 took the empty replica of an earlier creation attempt, or a full report during an outage, for a loss. In four a returning disk
 was reported as online before its replicas were in the table. At `a4c9ff9` seeds 1 to 100,016 all pass.
 
-Two sequences are open, by reading only, and neither is scripted: a disk that returns while its server receives a sealed copy,
-and the rebalancer, which does not avoid servers with an offline disk. Both end in `ReplicaManager.addLoadedReplica`, which
-deletes one of two replicas of a chunk without a command. The exclusions in the planner treat symptoms of that deletion.
+The fault budget then lost two exclusions that P1 does not have. A failed sync counted as one of the two damaged servers, although
+it destroys nothing that was synced. And a wiped server counted for the rest of the run, also after its replicas were repaired.

@@ -18,8 +18,8 @@ all of them at once.
 
 The price: a replacement changes the name, so it is not one rename. A serial number keeps the two files apart, the
 old one is deleted after the new one is durable, and start-up settles a pair by a fixed preference. The same rule handles
-a disk that was missing and returns. The store also relies on a directory sync making a new, empty file durable, which
-journaling file systems give and POSIX does not promise.
+a disk that was missing and returns. The store first relied on a directory sync making a new, empty file durable, which
+journaling file systems give and POSIX does not promise. A creation now also syncs the file; the numbers below precede that.
 
 ## Smaller decisions
 

@@ -94,3 +94,33 @@ Worst waits of `roll-over-inline:3150` on Q, one run per row:
   replaces its chunks after a random delay of up to 0.5 ms per writer on its loop, at most 400 ms, or at its next flush.
 - Not built: returning a pipeline with the create, which would tax the creates of empty files, and running the leader's
   request path on followers to compile it in advance.
+
+## One client per feed
+
+On 24 virtual machines an inline roll-over took 624 to 1,252 ms, with a median of about 250 ms, and up to 2,350 ms with a paused leader. By
+count, each feed opened about five TLS connections for its first chunk and its reserves, and two more to the followers during the election.
+
+- A new file asks for the servers of the closed recording's next reserve, and runs on the same event loop. Its first flush needs no handshake.
+- Its reserves follow 1 to 3 s later. The price is that a fault in those seconds needs the leader.
+- A client that writes keeps idle connections to the followers. It opens one per renewal, so that a restarted server is not flooded.
+- Only recordings bound their closes. That replaced the growing window above, which existed for bulk loads.
+
+Worst waits of `roll-over-inline:3150` on an idle machine of 32 cores with a tmpfs, one run per row:
+
+| | No fault | Leader killed | Leader paused | Server killed | Server paused |
+|---|---|---|---|---|---|
+| `e050499` | 291 | 688 | 1,018 | 142 | 560 |
+| `5d7d0c3` | 129 | 597 | 720 | 317 | 373 |
+| without the bound on closes | 137 | 821 | 1,058 | 261 | 418 |
+| with reserves at once | 186 | 823 | 782 | 326 | 520 |
+
+Both mechanisms stay. For the killed server, idle writers again spread their seals, over 1 ms per writer on their loop. Three runs of `2bcee7c`
+then gave 109 to 162 ms without a fault, 479 to 685 and 554 to 620 for the leader, and 145 to 163 for the killed server. Between them `e050499`
+gave 166, 730, 739 and 146, and once 178, 814, 3,019 and 1,343 while the host withheld 294 s of CPU time.
+
+On the virtual machines these changes did not reach 400 ms. One run at `70f7c8e8` had a median of 172 ms and a worst wait of 988 ms, with only two
+hedges. Single hops took up to 450 ms while the disks took under 90: every feed sends a whole second's bytes at once, through a network
+whose tunnel is limited by CPU. The gains of the reused pipeline and of the idle connections were not measured by themselves.
+
+Returning a pipeline with the create was again not built, because it saves one round trip of 2.6 ms. An application can overlap the close
+with the create through `closeAsync`. The benchmark does not, so that it stays comparable.

@@ -35,3 +35,9 @@ later names can still precede, and on resuming looks up the few prefixes of the 
 rclone 1.60 uses the first version of ListObjects for an unknown provider, so both versions are served.
 aws-cli 1 presigned its URLs with Signature Version 2 in the first test, which is its default for `us-east-1`. Such a URL is
 accepted for one object, because otherwise the default command prints a link that does not work.
+
+## A file whose end is unknown
+
+One file in a waiting recovery made `aws s3 sync` of its whole directory time out. Listing its proven length by default would
+let a client take a prefix for the whole file, and omitting it would let `sync --delete` remove the local copy. aws-cli cannot add
+a header or a parameter to its requests, so the explicit choice is a setting of the gateway, `s3.read.prefix`.

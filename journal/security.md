@@ -85,6 +85,6 @@ BoringSSL won every row. Netty uses the JDK where the library does not load.
 A 32 KiB flush is encrypted or decrypted five times on servers. At the 3.0 GB/s that `openssl speed` gave for AES-128-GCM
 on one core, that is 0.055 ms of the 0.12 ms that TLS adds. With all 16 cores busy, a read costs 0.97 core-seconds per GB
 in plaintext and 2.27 with TLS. The cipher on both ends explains 0.67 of the difference. The rest is presumably the loss of
-`sendfile` and the copies around the TLS engine; it was not profiled. Kernel TLS could restore `sendfile`, and was not tried.
+`sendfile` and the copies around the TLS engine; [tls-cpu.md](tls-cpu.md) has a later profile. Kernel TLS could restore `sendfile`, and was not tried.
 
 With TLS, a cached response occupies memory as ciphertext, so it stays charged to the read budget until it is sent.

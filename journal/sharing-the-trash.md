@@ -35,6 +35,12 @@ as before. What is a queue?
 By arithmetic, with the default limit and 9,000 cameras under one policy, each keeps a share of about 55 files a day
 whatever the others do. Hourly files need 24.
 
+## Depth
+
+The tree of weights first stopped at six levels, because a path of 4,096 bytes could otherwise cost 2,048 nodes per entry. Below
+that depth, one camera's churn evicted its neighbor's file. A chain of directories with one child each is now a single node, so an
+entry costs at most three nodes at any depth. The figures below are from before that change.
+
 ## Cost
 
 A million deletes in 9,000 directories, applied to the state machine in one process. Thread CPU time, two runs each on a

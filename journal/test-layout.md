@@ -17,5 +17,31 @@ A writer test needs real metadata and chunk servers on the simulated network, an
 
 The price is that `simulator` depends on a test jar, and that the disk interfaces moved from `chunkserver` to `protocol`.
 
+The tests of the gateway, the mount and the monitoring ports need real sockets, but most of them never signal a process. They
+run on `EmbeddedCluster`, in their own module. A class with both kinds of test was split, and no kill became a `close`.
+
 Tests that start `bin/leasefs` need the whole packaged product, so they stay in `verification`. In `cli` they would also
 delay every module above it, because Maven finishes a module's tests before it starts a dependent one.
+
+## The time of the suite
+
+The suite took 17 to 19 minutes on 32 cores, and its classes summed to 113 minutes on 2. The tests of processes take three quarters of
+that, and most of their CPU time is the start of JVMs. Every child process got the test's classpath, and the launcher then ignores its
+ahead-of-time caches. The figures are single runs on a busy machine, so only their ratios count.
+
+| Start of a cluster of ten nodes with TLS | CPU seconds of the nodes | of one `leasefs ls` |
+|---|---|---|
+| with the test's classpath | 84 | 3.5 |
+| from the packaged jars, with the caches | 55 | 2.0 |
+| also without the optimizing compiler | 32 | 1.7 |
+
+`bin/test` turns that compiler off only with at most 4 cores, so a larger machine tests the production options.
+
+On many cores the limit is Maven's order: a module starts only after the tests of its dependencies. The benchmarks' process tests
+therefore moved to `verification`, which had waited for them, and four modules run at once instead of two.
+
+| Not done | Reason |
+|---|---|
+| two test JVMs on 2 cores | a starting cluster occupies both cores, and would delay the timeouts of a fault test beside it |
+| a second Maven run beside the first, for the process tests | both would write the same jars |
+| one cluster for several classes | most classes kill nodes, fill disks or need their own settings |

@@ -22,6 +22,8 @@ build_module() {
   touch "$home/target/pending.stamp"
   # Unlinking, unlike overwriting, leaves the jars of running nodes intact.
   rm -rf "$home/$module/target/lib" "$home/$module/target/leasefs-$module"-*.jar
+  # Every module but the simulator builds cli too, and starts its nodes from cli's jars.
+  [[ $module == simulator ]] || rm -rf "$home/cli/target/lib" "$home/cli/target/leasefs-cli"-*.jar
   if ! "$home/bin/maven" --quiet --threads 3 -Dquick "$test_option" --projects "$module,hadoop" --also-make package \
     </dev/null >&2; then
     echo "leasefs: the build failed" >&2

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>leasefs-testkit-servers</artifactId>
-  <description>Production metadata and chunk servers on the simulated loop, network and disk.</description>
+  <description>Production metadata and chunk servers on the simulated loop, network and disk, or in a test's JVM.</description>
 
   <dependencies>
     <dependency>
@@ -24,6 +24,10 @@
       <groupId>io.leasefs</groupId>
       <artifactId>leasefs-chunkserver</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -9,8 +9,8 @@
   <artifactId>leasefs-verification</artifactId>
 
   <properties>
-    <!-- One test JVM per five cores, and at least one: a test class may start a cluster of nine more JVMs. -->
-    <forkCount>0.2C</forkCount>
+    <!-- One test JVM per four cores, and at least one: a test class may start a cluster of nine more JVMs. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
@@ -82,6 +82,13 @@
     <dependency>
       <groupId>io.leasefs</groupId>
       <artifactId>leasefs-chunkserver</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-gateway</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

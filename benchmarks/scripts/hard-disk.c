@@ -3,6 +3,7 @@
 //   cc -O2 -shared -fPIC hard-disk.c -o hard-disk.so
 // HARD_DISK_DIRECTORY is the absolute path of that directory. HARD_DISK_CONTROL names a file of one byte, which
 // multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs.
+// HARD_DISK_COUNTER, if set, names a file with a native 64-bit integer, to which the size of each write is added.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <err.h>
@@ -23,7 +24,7 @@ enum { SEEK_NANOS = 6700000, SEEKS_PER_SYNC = 3, BYTES_PER_MICRO = 157, SECOND_N
 
 static const char *directory;
 static const volatile unsigned char *seek_factor;
-static atomic_long queue_end_nanos, dirty_bytes;
+static atomic_long queue_end_nanos, dirty_bytes, *written_bytes;
 
 __attribute__((constructor)) static void attach_disk(void) {
     directory = getenv("HARD_DISK_DIRECTORY");
@@ -33,6 +34,13 @@ __attribute__((constructor)) static void attach_disk(void) {
     seek_factor = mmap(NULL, 1, PROT_READ, MAP_SHARED, control, 0);
     if (seek_factor == MAP_FAILED) err(2, "%s", control_path);
     close(control);
+    const char *counter_path = getenv("HARD_DISK_COUNTER");
+    if (counter_path) {
+        int counter = open(counter_path, O_RDWR);
+        written_bytes = mmap(NULL, sizeof *written_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, counter, 0);
+        if (written_bytes == MAP_FAILED) err(2, "%s", counter_path);
+        close(counter);
+    }
 }
 
 static bool is_on_disk(int descriptor) {
@@ -59,7 +67,10 @@ static void serve_request(long seek_count, long byte_count) {
 
 static void charge_read(long byte_count) { serve_request(1, byte_count); }
 
-static void charge_write(long byte_count) { dirty_bytes += byte_count; }
+static void charge_write(long byte_count) {
+    dirty_bytes += byte_count;
+    if (written_bytes) *written_bytes += byte_count;
+}
 
 static void charge_sync(long unused) { serve_request(SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0)); }
 

@@ -5,13 +5,30 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from reference_population import Population
+
 FEEDS_PER_SERVER = 3.6
 FEED_BYTES_PER_SECOND = 1_010_000
 SERVERS_PER_EXPORT = 12
 DATA_SET_MIB = 512
 FEEDS_PER_THREAD = 150
 WARM_UP_SECONDS = 20
+# A status takes a JVM's start, and must be complete before the first fault and before the files are closed.
+STATUS_LEAD_SECONDS = 6
 CHUNK_KIB = 64 << 10
+AGING_FILE_KIB = 60 << 10
+# In multiples of the feeds' rate, so that the deletions catch up after a fault and make room for a repair.
+AGING_DELETE_FACTOR = 4
+# The writes that age the disks end this long before the feeds start.
+AGING_PAUSE_SECONDS = 10
+BASE_PORT = 7400
+# A metadata server with the full population needs this much longer to become a hot follower again.
+POPULATION_RECOVERY_SECONDS = 50
+READ_WARM_UP_SECONDS = 15
+READ_SECONDS = 20
+# The size of each stream's own file. A cold file is larger, so that it is evicted long before it is read again.
+READ_FILE_MIB = {"cold-reads": 128, "cached-reads": 64}
+TCP_SCENARIO = "tcp-transfer"
 # With these a chunk server needs about 160 MiB, and little time for compilation.
 CROWDED_JAVA_OPTIONS = "-XX:-UseZGC -XX:+UseSerialGC -Xms32m -Xmn8m -Xmx256m -XX:TieredStopAtLevel=1"
 
@@ -25,6 +42,8 @@ class Scenario:
     fault_seconds: float = 16
     period_seconds: int = 25
     rolls_over: bool = False
+    # Whether the reader hosts transfer as much as they can. A plan with such a period has no other reads.
+    saturates_reads: bool = False
 
 
 SCENARIOS = {
@@ -51,6 +70,12 @@ SCENARIOS = {
     "rack-killed": Scenario("kill", "rack", fault_seconds=86_400),
     "repair": Scenario(period_seconds=45),
 }
+DEFAULT_SCENARIO_NAMES = list(SCENARIOS)
+# At 20,000 edits per second each metadata server writes an image within this period.
+SCENARIOS["image"] = Scenario(period_seconds=110)
+SCENARIOS |= dict.fromkeys(
+    [*READ_FILE_MIB, TCP_SCENARIO], Scenario(period_seconds=READ_WARM_UP_SECONDS + READ_SECONDS + 5, saturates_reads=True)
+)
 
 
 @dataclass(frozen=True)
@@ -72,27 +97,63 @@ class Plan:
     feeds_per_server: float
     # The time from the start of the servers to the start of the feeds, in which the generators write their files.
     prepare_seconds: int
+    # The streams per chunk server in a period that saturates reads.
+    streams_per_server: float
+    population: Population | None
+    # The order in which files are deleted to keep aged disks 90% full, which is oldest or random. None leaves them empty.
+    aging_order: str | None = None
 
     def list_periods(self) -> list[dict[str, Any]]:
         """Returns the periods. Their `start_seconds` count from the end of the warm-up."""
         periods, start_seconds = [], 0
         for name in self.scenario_names:
-            periods.append({"name": name, "start_seconds": start_seconds, "seconds": SCENARIOS[name].period_seconds})
-            start_seconds += SCENARIOS[name].period_seconds
+            seconds = SCENARIOS[name].period_seconds
+            if self.population and SCENARIOS[name].target in ("leader", "metadata"):
+                seconds += POPULATION_RECOVERY_SECONDS
+            periods.append({"name": name, "start_seconds": start_seconds, "seconds": seconds})
+            start_seconds += seconds
         return periods
+
+    def list_saturated_periods(self) -> list[dict[str, Any]]:
+        """Returns the periods that saturate reads. Their `start_seconds` count from the origin time."""
+        return [
+            period | {"start_seconds": self.get_measured_range()[0] + period["start_seconds"]}
+            for period in self.list_periods()
+            if SCENARIOS[period["name"]].saturates_reads
+        ]
 
     def get_duration_seconds(self) -> int:
         return sum(period["seconds"] for period in self.list_periods())
 
+    def get_measured_range(self) -> tuple[int, int]:
+        """Returns the end of the warm-up and of the last period, in seconds from the origin time."""
+        start_seconds = self.prepare_seconds + WARM_UP_SECONDS
+        return start_seconds, start_seconds + self.get_duration_seconds()
+
     def list_load_hosts(self) -> list[str]:
-        return self.generator_hosts + self.reader_hosts
+        """Returns the hosts whose programs end by themselves."""
+        return self.generator_hosts + self.reader_hosts + ([self.population.edit_host] if self.population else [])
+
+    def list_background_reader_hosts(self) -> list[str]:
+        return [] if self.list_saturated_periods() else self.reader_hosts
+
+    def get_server_count(self) -> int:
+        return self.servers_per_host * len(self.chunk_hosts)
+
+    def get_streams_per_reader(self) -> int:
+        return math.ceil(self.streams_per_server * self.get_server_count() / len(self.reader_hosts))
+
+    def get_read_kib_per_reader(self, scenario_name: str) -> int:
+        return self.get_streams_per_reader() * round((READ_FILE_MIB.get(scenario_name, 0) << 10) * self.rate_scale)
 
     def get_feed_count(self) -> int:
-        return round(self.feeds_per_server * self.servers_per_host * len(self.chunk_hosts))
+        return round(self.feeds_per_server * self.get_server_count())
 
     def estimate_stored_bytes(self) -> float:
-        feed_bytes = FEED_BYTES_PER_SECOND * (WARM_UP_SECONDS + self.get_duration_seconds()) + (32 << 20)
-        return 3 * (self.get_feed_count() * feed_bytes + 2 * len(self.reader_hosts) * (DATA_SET_MIB << 20))
+        feed_bytes = self.rate_scale * FEED_BYTES_PER_SECOND * (WARM_UP_SECONDS + self.get_duration_seconds()) + (32 << 20)
+        read_kib = sum(self.get_read_kib_per_reader(period["name"]) for period in self.list_saturated_periods())
+        read_bytes = 2 * len(self.list_background_reader_hosts()) * (DATA_SET_MIB << 20) + len(self.reader_hosts) * (read_kib << 10)
+        return 3 * (self.get_feed_count() * feed_bytes + read_bytes)
 
     def select_hosts(self, target: str, period_index: int) -> list[str]:
         """Successive periods hit different servers and racks."""
@@ -132,7 +193,7 @@ class Plan:
         )
 
     def create_read_load(self, index: int) -> dict[str, Any]:
-        reader_count, server_count = len(self.reader_hosts), self.servers_per_host * len(self.chunk_hosts)
+        reader_count, server_count = len(self.reader_hosts), self.get_server_count()
         read_rate = math.ceil(self.read_mib_per_server * server_count / reader_count)
         export_count = len(range(index, server_count // SERVERS_PER_EXPORT, reader_count))
         return self.create_load(
@@ -140,6 +201,27 @@ class Plan:
             f"--feeds 0 --threads 1 --data-size {DATA_SET_MIB}MiB",
             f"--readers {read_rate} --read-rate {read_rate} --exports {export_count}",
         )
+
+    def create_saturating_loads(self, period: dict[str, Any]) -> list[dict[str, Any]]:
+        name, start_seconds, stream_count = period["name"], period["start_seconds"], self.get_streams_per_reader()
+        if name != TCP_SCENARIO:
+            command = (
+                "exec leasefs bench streams --config $LEASEFS_CONFIG --json --start-time {start_time} --modes read"
+                f" --streams {stream_count} --data-size {self.get_read_kib_per_reader(name)}KiB"
+                f" --warm-up {READ_WARM_UP_SECONDS}s --duration {READ_SECONDS}s"
+            )
+            times = {"launch_seconds": self.prepare_seconds // 5, "start_seconds": start_seconds}
+            return [{"name": name, "hosts": self.reader_hosts, **times, "command": command}]
+        receive_command = (
+            f"exec measure-tcp receive --port {BASE_PORT - 1} --start-time {{start_time}} --streams {stream_count}"
+            f" --warm-up-seconds {READ_WARM_UP_SECONDS} --seconds {READ_SECONDS} {' '.join(self.chunk_hosts)}"
+        )
+        send_command = f"exec measure-tcp send --port {BASE_PORT - 1} --seconds {period['seconds'] + 5} {{host}}"
+        times = {"launch_seconds": start_seconds - 5, "start_seconds": start_seconds}
+        return [
+            {"name": "tcp-sender", "hosts": self.chunk_hosts, **times, "command": send_command},
+            {"name": name, "hosts": self.reader_hosts, **times, "command": receive_command},
+        ]
 
     def create_history_load(self, host: str) -> dict[str, Any]:
         options = "--config $LEASEFS_CONFIG --history history.jsonl"
@@ -149,6 +231,19 @@ class Plan:
             "hosts": [host],
             "launch_seconds": self.prepare_seconds,
             "command": f"fault-test load {options} --clients 2 --duration {duration_seconds}s && fault-test verify {options}",
+        }
+
+    def create_aging_load(self) -> dict[str, Any]:
+        hosts, write_seconds = self.list_load_hosts(), self.prepare_seconds - AGING_PAUSE_SECONDS
+        delete_rate = AGING_DELETE_FACTOR * self.get_feed_count() * FEED_BYTES_PER_SECOND / (AGING_FILE_KIB << 10) / len(hosts)
+        return {
+            "name": "aging",
+            "hosts": hosts,
+            "launch_seconds": 0,
+            "start_seconds": write_seconds,
+            "command": "exec leasefs bench churn --config $LEASEFS_CONFIG --json --write-until {start_time}"
+            f" --duration {self.get_measured_range()[1] - write_seconds}s --delete-rate {delete_rate:.3f}"
+            f" --file-size {round(AGING_FILE_KIB * self.rate_scale)}KiB{' --oldest' if self.aging_order == 'oldest' else ''}",
         }
 
     def create_load(self, host: str, *options: str) -> dict[str, Any]:
@@ -163,32 +258,43 @@ class Plan:
         }
 
     def create_inventory(self, credentials: Path, disk_model: Path | None, skipped_actions: list[str]) -> dict[str, Any]:
+        population, saturated_periods = self.population, self.list_saturated_periods()
+        # The first reports of the full population can take longer than these timeouts, which only a repair needs.
+        has_short_timeouts = not population or "repair" in self.scenario_names
         return {
             "cluster_id": "reference",
-            "base_port": 7400,
+            "base_port": BASE_PORT,
             "metadata_hosts": self.metadata_hosts,
             "domains": {
                 f"rack-{index + 1}": dict.fromkeys(self.chunk_hosts[index :: self.domain_count], self.servers_per_host)
                 for index in range(self.domain_count)
             },
-            "status_host": "",
+            "status_host": self.metadata_hosts[0],
+            "status_seconds": [seconds - STATUS_LEAD_SECONDS for seconds in self.get_measured_range()],
             "settings": {
                 "metadata": {
                     "credentials.directory": f"{credentials}/metadata-server",
                     "chunk.size": f"{round(CHUNK_KIB * self.rate_scale)}KiB",
-                    "dead.server.timeout": "30s",
-                    "partition.hold.timeout": "30s",
+                    **({"dead.server.timeout": "30s", "partition.hold.timeout": "30s"} if has_short_timeouts else {}),
                 },
                 "chunk": {"credentials.directory": f"{credentials}/chunk-server"},
                 "client": {"tls.ca.file": f"{credentials}/ca.crt", "token.file": f"{credentials}/root.token"},
             },
-            "java_options": {"chunk": CROWDED_JAVA_OPTIONS} if self.servers_per_host > 1 else {},
+            "java_options": {
+                "chunk": CROWDED_JAVA_OPTIONS if self.servers_per_host > 1 else "",
+                "metadata": population.get_heap_option() if population else "",
+            },
+            "metadata_setup_command": population.get_setup_command() if population else "",
             "loads": [
                 *map(self.create_feed_load, range(len(self.generator_hosts))),
-                *map(self.create_read_load, range(len(self.reader_hosts))),
+                *map(self.create_read_load, range(len(self.list_background_reader_hosts()))),
+                *(load for period in saturated_periods for load in self.create_saturating_loads(period)),
+                *(population.create_loads(credentials, self.prepare_seconds, self.get_measured_range()) if population else []),
+                *([self.create_aging_load()] if self.aging_order else []),
                 *([self.create_history_load(self.checker_host)] if self.checker_host else []),
             ],
             "faults": [fault for fault in self.list_faults() if fault["action"] not in skipped_actions],
             "disk_model": disk_model and str(disk_model),
             "evicts_page_cache": disk_model is None,
+            "cached_periods": [period for period in saturated_periods if period["name"] == "cached-reads"],
         }

@@ -4,16 +4,26 @@ import csv
 import json
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
+from statistics import mean, median
 from typing import Any
 
-from reference_plan import Plan
+from reference_plan import READ_SECONDS, READ_WARM_UP_SECONDS, TCP_SCENARIO, WARM_UP_SECONDS, Plan
+from reference_population import Population
+
+TARGET_READ_BYTES_PER_SECOND = 50e9
+EDIT_COLUMNS = ("edit_count", "p99_millis", "max_millis", "gap_millis")
+
+
+def read_texts(directories: list[Path], file_name: str) -> list[str]:
+    """A machine has only the files of its own roles."""
+    return [(directory / file_name).read_text() for directory in directories if (directory / file_name).exists()]
 
 
 def read_records(directories: list[Path], file_name: str) -> list[dict[str, Any]]:
-    """Returns the lines that are JSON objects. A machine has only the files of its own roles."""
-    paths = [directory / file_name for directory in directories if (directory / file_name).exists()]
-    lines = [line for path in paths for line in path.read_text().splitlines()]
+    """Returns the lines that are JSON objects."""
+    lines = [line for text in read_texts(directories, file_name) for line in text.splitlines()]
     return [json.loads(line) for line in lines if line.startswith("{") and line.endswith("}")]
 
 
@@ -37,6 +47,117 @@ def get_percentile(sorted_values: list[float], fraction: float) -> float:
     return sorted_values[math.ceil(fraction * len(sorted_values)) - 1] if sorted_values else 0
 
 
+def compute_rate(records: list[dict[str, Any]], get_counter: Callable[[dict[str, Any]], float]) -> float:
+    """Returns the increase of a counter per second, from the first of `records` to the last."""
+    if len(records) < 2:
+        return math.nan
+    return (get_counter(records[-1]) - get_counter(records[0])) / (records[-1]["seconds"] - records[0]["seconds"])
+
+
+def read_samples(directories: list[Path], start_seconds: float, end_seconds: float) -> list[list[dict[str, Any]]]:
+    """Returns the samples in a range of time, for each machine that has at least two."""
+    samples_by_machine = (
+        [sample for sample in read_records([directory], "samples.jsonl") if start_seconds <= sample["seconds"] <= end_seconds]
+        for directory in directories
+    )
+    return [samples for samples in samples_by_machine if len(samples) > 1]
+
+
+def compute_mean_cores(samples_by_machine: list[list[dict[str, Any]]], role: str) -> float:
+    core_counts = [compute_rate(samples, lambda sample: sample["cpu"].get(role, 0)) for samples in samples_by_machine]
+    return mean(core_counts) if core_counts else math.nan
+
+
+def print_saturated_reads(plan: Plan, directories: list[Path]) -> list[str]:
+    """Returns the errors."""
+    periods, errors = plan.list_saturated_periods(), []
+    reports_by_name = {period["name"]: read_records(directories, f"{period['name']}.log") for period in periods}
+    rates = {
+        name: sum(measurement["bytes_per_second"] for report in reports for measurement in report["measurements"]) or math.nan
+        for name, reports in reports_by_name.items()
+    }
+    print(f"{'saturated':<14}{'MB/s':>8}{'/server':>8}{'/reader':>8}{'of TCP':>8}{'disk':>6}  cores: chunk, machine, reader, machine  for 50 GB/s")
+    for period in periods:
+        name, start_seconds = period["name"], period["start_seconds"] + READ_WARM_UP_SECONDS
+        servers, readers = (
+            read_samples([directory for directory in directories if any(directory.glob(pattern))], start_seconds, start_seconds + READ_SECONDS)
+            for pattern in ("chunk-*.log", f"{name}.log")
+        )
+        disk_rate = sum(compute_rate(samples, lambda sample: sample["read_bytes"]) for samples in servers)
+        cores = [compute_mean_cores(servers, "chunk"), compute_mean_cores(servers, "machine")]
+        cores += [compute_mean_cores(readers, "client"), compute_mean_cores(readers, "machine")]
+        server_rate, reader_rate = rates[name] / plan.get_server_count(), rates[name] / len(plan.reader_hosts)
+        print(
+            f"{name:<14}{rates[name] / 1e6:8.0f}{server_rate / 1e6:8.0f}{reader_rate / 1e6:8.0f}"
+            f"{rates[name] / rates.get(TCP_SCENARIO, math.nan):8.2f}{disk_rate / rates[name]:6.2f}{'':5}{''.join(f'{count:9.2f}' for count in cores)}"
+            f"  {TARGET_READ_BYTES_PER_SECOND / server_rate:.0f} servers, {TARGET_READ_BYTES_PER_SECOND / reader_rate:.0f} readers"
+        )
+        errors += [error for report in reports_by_name[name] for error in report["errors"]]
+        if len(reports_by_name[name]) != len(plan.reader_hosts):
+            errors.append(f"{len(reports_by_name[name])} of {len(plan.reader_hosts)} readers reported {name}")
+        if any("after --start-time" in text for text in read_texts(directories, f"{name}.log")):
+            errors.append(f"a reader was late for {name}; raise --prepare-seconds")
+    return errors
+
+
+def print_population(plan: Plan, population: Population, directories: list[Path]) -> list[str]:
+    """Returns the errors."""
+    errors = []
+    rows = [row for text in read_texts(directories, "edits.csv") for row in csv.DictReader(text.splitlines())]
+    row_format = "{:<25}" + "{:>8}" * 5
+    print(row_format.format("edits, in ms", "per s", "p99", "worst", "gap", "image s"))
+    for period in plan.list_periods():
+        period_rows = rows[period["start_seconds"] :][: period["seconds"]]
+        edit_counts, p99s, worsts, gaps = ([float(row[name]) for row in period_rows] or [0] for name in EDIT_COLUMNS)
+        image_seconds = sum(any(value == "1" for name, value in row.items() if name.startswith("is_writing_image")) for row in period_rows)
+        print(row_format.format(period["name"], *map(round, (mean(edit_counts), median(p99s), max(worsts), max(gaps))), image_seconds))
+        if period["name"] == "image" and not image_seconds:
+            errors.append("no image was seen in the period image")
+    reports = read_records(directories, "edits.log")
+    errors += reports[0]["errors"] if reports else ["the edits did not report"]
+    for report in reports:
+        print(f"elections: {report['election_count']}; images: {[server['image_count'] for server in report['metadata_servers']]}")
+    held_count = sum(int(line) for text in read_texts(directories, "leases.log") for line in text.splitlines() if line.isdigit())
+    print(f"lost leases: {population.get_lease_count() - held_count} of {population.get_lease_count()} emulated")
+    if held_count != population.get_lease_count():
+        errors.append("emulated leases were lost, or were not counted")
+    expected_count = population.server_count + plan.get_server_count()
+    status = next(iter(read_records(directories, "statuses.jsonl")), {})
+    if not status.get("view_complete") or status["server_counts"].get("live") != expected_count:
+        errors.append(f"the first status does not show a complete view of {expected_count} live servers; raise --prepare-seconds")
+    return errors
+
+
+def print_costs(plan: Plan, directories: list[Path], reports: list[dict[str, Any]]) -> None:
+    samples_by_machine = read_samples(directories, *plan.get_measured_range())
+
+    def sum_rates(get_counter: Callable[[dict[str, Any]], float]) -> float:
+        return sum(compute_rate(samples, get_counter) for samples in samples_by_machine)
+
+    recorded_rate = sum(report["offered_bytes_per_second"] for report in reports) or math.nan
+    print(f"bytes written per byte recorded: {sum_rates(lambda sample: sample['written_bytes']) / recorded_rate:.2f}")
+    chunk_count = sum((report["chunks_per_feed"] or 0) * report["feed_count"] for report in reports) / plan.get_feed_count()
+    print(f"chunks per feed: {chunk_count:.1f}, {chunk_count * 3600 / (WARM_UP_SECONDS + plan.get_duration_seconds()):.0f} per hour")
+    statuses = [status for status in read_records(directories, "statuses.jsonl") if status["applied_index"]]
+    print(f"log entries per second: {compute_rate(statuses, lambda status: status['applied_index']):.1f}")
+    core_counts = {role: sum_rates(lambda sample: sample["cpu"].get(role, 0)) for role in ("metadata", "chunk")}
+    print("cores used: {metadata:.2f} by metadata servers, {chunk:.2f} by chunk servers".format(**core_counts))
+
+
+def print_restart(plan: Plan, directories: list[Path], flushes: list[tuple[float, float]]) -> None:
+    """Prints how long after the last server listened every feed had completed one flush, and all overdue ones."""
+    for period in (period for period in plan.list_periods() if period["name"] == "all-restarted"):
+        start, origin = period["start_seconds"], plan.get_measured_range()[0]
+        times = [record["seconds"] - origin for record in read_records(directories, "listens.jsonl") if record["role"] == "chunk"]
+        if times := [time for time in times if start <= time < start + period["seconds"]]:
+            # A feed has one flush outstanding, and one is due in each second.
+            resumed, caught_up = (max(done for due, done in flushes if due < end) - max(times) for end in (start + 1.1, max(times)))
+            print(
+                f"all-restarted: servers listened {min(times) - start:.1f} to {max(times) - start:.1f} s after the kill;"
+                f" all feeds had resumed {resumed * 1000:.0f} ms and caught up {caught_up * 1000:.0f} ms after the last"
+            )
+
+
 def print_summary(plan: Plan, directories: list[Path]) -> bool:
     """Returns whether every generator and the history passed, and no server exited by itself."""
     waits = read_waits(directories)
@@ -52,18 +173,28 @@ def print_summary(plan: Plan, directories: list[Path]) -> bool:
         print(row_format.format(name, len(flushes), *map(round, values)))
     if skipped_names:
         print("* run-machine did not inject this fault")
+    print_restart(plan, directories, waits["flush"])
     reports = read_records(directories, "feeds.log")
     for kind in ("background_reads", "exports"):
         print(f"{kind}: {sum(report[kind]['bytes_per_second'] for report in reports if report[kind]) / 1e6:.0f} MB/s")
-    chunk_count = sum((report["chunks_per_feed"] or 0) * report["feed_count"] for report in reports)
-    print(f"chunks per feed: {chunk_count / plan.get_feed_count():.1f}")
+    print_costs(plan, directories, reports)
     print(f"read back: {sum(report['verified_bytes'] for report in reports)} bytes")
+    print(f"failed streams: {sum(report['failed_stream_count'] for report in reports)} of {plan.get_feed_count()} feeds")
     errors = [error for report in reports for error in report["errors"]]
+    if plan.population:
+        errors += print_population(plan, plan.population, directories)
+    if plan.list_saturated_periods():
+        errors += print_saturated_reads(plan, directories)
+    for report in read_records(directories, "aging.log")[:1]:
+        print(f"disks: {report['min_used_fraction']:.1%} to {report['max_used_fraction']:.1%} used; one of {len(plan.list_load_hosts())} hosts"
+              f" deleted {report['deleted_file_count']} files before the feeds started and {report['later_deleted_file_count']} afterwards")
+        errors += report["errors"]
     exits = [(record["name"], record["status"]) for record in read_records(directories, "exits.jsonl")]
-    errors += [f"{name} exited with {status}" for name, status in exits if status or name not in ("feeds", "history")]
+    errors += [f"{name} exited with {status}" for name, status in exits if status or name.startswith(("metadata", "chunk-", "emulated-"))]
     if plan.checker_host and ("history", 0) not in exits:
         errors.append("the history was not found correct")
-    if len(reports) != len(plan.list_load_hosts()):
-        errors.append(f"{len(reports)} of {len(plan.list_load_hosts())} generators reported")
+    generator_count = len(plan.generator_hosts + plan.list_background_reader_hosts())
+    if len(reports) != generator_count:
+        errors.append(f"{len(reports)} of {generator_count} generators reported")
     print("\n".join(errors[:10]) or "passed")
     return not errors

@@ -16,7 +16,7 @@ final class AgingCommand extends ReportCommand {
     @Option(
             names = "--deletes",
             paramLabel = "PATTERN",
-            description = "The order of deletions: uniform, mixed, random or sudden. Default: uniform.")
+            description = "The order of deletions: uniform, mixed, random, sudden or shifting. Default: uniform.")
     DeletionPattern pattern = DeletionPattern.UNIFORM;
 
     @Option(

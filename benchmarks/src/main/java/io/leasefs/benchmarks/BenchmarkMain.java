@@ -39,6 +39,7 @@ public final class BenchmarkMain {
                 EditsCommand.class,
                 LeasesCommand.class,
                 AgingCommand.class,
+                ChurnCommand.class,
                 RestartCommand.class,
                 ScaleCommand.FailoverCommand.class,
                 ScaleCommand.BackgroundCommand.class,

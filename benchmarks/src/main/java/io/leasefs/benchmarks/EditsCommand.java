@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code leasefs bench edits}. The field values are the defaults. */
@@ -66,6 +67,9 @@ final class EditsCommand extends BenchmarkCommand {
     @Nullable
     Path timeSeriesFile;
 
+    @Mixin
+    StartTimeOption startTimeOption = new StartTimeOption();
+
     @Override
     Duration checkWorkload() {
         checkArgument(
@@ -74,6 +78,7 @@ final class EditsCommand extends BenchmarkCommand {
         checkArgument(clientCount > 0, "--clients must be positive, got %s", clientCount);
         checkArgument(fileCount >= 0, "--files must not be negative, got %s", fileCount);
         checkArgument(duration.toSeconds() >= 1, "--duration must be at least 1s");
+        startTimeOption.createStartTime();
         return duration;
     }
 
@@ -92,7 +97,14 @@ final class EditsCommand extends BenchmarkCommand {
                             ((LeaseFsStore) store).getBlockingClient().listDirectory(existingDirectory));
                 }
                 EditReport report = new EditBenchmark(load, observer, timeSeries)
-                        .runBenchmark(editsPerSecond, new LoadDriver(warmUpTime, duration, faults, serverProcesses));
+                        .runBenchmark(
+                                editsPerSecond,
+                                new LoadDriver(
+                                        startTimeOption.createStartTime(),
+                                        warmUpTime,
+                                        duration,
+                                        faults,
+                                        serverProcesses));
                 if (report.passed()) {
                     store.deletePath(directory);
                 }

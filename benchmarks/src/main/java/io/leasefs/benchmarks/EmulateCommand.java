@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             EmulateCommand.NamespaceCommand.class,
             EmulateCommand.ChunkServersCommand.class,
-            EmulateCommand.WritersCommand.class
+            EmulateCommand.WritersCommand.class,
+            EmulateCommand.CountLeasesCommand.class
         })
 final class EmulateCommand {
     abstract static class PartCommand extends Subcommand {
@@ -75,6 +76,11 @@ final class EmulateCommand {
         @Nullable
         Integer endIndex;
 
+        @Option(
+                names = "--no-space",
+                description = "Report no space, so that new chunks go to the cluster's real chunk servers.")
+        boolean hasNoSpace;
+
         @Override
         protected void runCommand() throws IOException, InterruptedException {
             int endServerIndex = Objects.requireNonNullElse(endIndex, sizeOptions.chunkServerCount);
@@ -89,6 +95,9 @@ final class EmulateCommand {
                     config.memberAddresses(),
                     NodeCredentials.load(credentialsDirectory, NodeRole.CHUNK_SERVER),
                     CommandObserver.NONE)) {
+                if (hasNoSpace) {
+                    servers.clearCapacity();
+                }
                 servers.startServers(startIndex, endServerIndex);
                 Thread.currentThread().join();
             }
@@ -110,6 +119,14 @@ final class EmulateCommand {
             try (var _ = new EmulatedWriters(loadClientConfig(), startIndex, endIndex)) {
                 System.in.transferTo(OutputStream.nullOutputStream());
             }
+        }
+    }
+
+    @Command(name = "count-leases", description = "Print how many of the generated leases are still held.")
+    static final class CountLeasesCommand extends Subcommand {
+        @Override
+        protected void runCommand() throws IOException {
+            System.out.println(EmulatedWriters.countHeldLeases(loadClientConfig()));
         }
     }
 }

@@ -42,7 +42,10 @@ import org.slf4j.LoggerFactory;
 public final class ChunkServer {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
 
-    /** Across all disks. Sockets and reads need the rest of a limit of 20,000 descriptors. */
+    /**
+     * The limit on the open replica files of all disks together. Sockets and reads need the rest of a process limit of
+     * 20,000 descriptors.
+     */
     private static final int MAX_OPEN_REPLICA_FILES = 8192;
 
     private final EventLoop loop;
@@ -110,7 +113,10 @@ public final class ChunkServer {
         return volumes.getState().storageId();
     }
 
-    /** Does all of {@link #start} but start the reports, which invite traffic and so must wait for a bound port. */
+    /**
+     * Like {@link #start}, without starting the reports. The leader directs clients to a server that reports, so the
+     * reports must wait until the port is bound.
+     */
     CompletableFuture<ReportService> startServices() {
         return volumes.loadVolumes(config.clusterId()).thenApply(this::createServices);
     }

@@ -2,11 +2,14 @@ package io.leasefs.chunkserver;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.chunkserver.volume.NoUsableDiskException;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,12 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class ChunkServerNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkServerNode.class);
 
-    /** Per disk. Concurrent syncs share the file system's journal commits. */
+    /** The write threads of each disk. Concurrent syncs share the file system's journal commits. */
     private static final int WRITE_THREAD_COUNT = 32;
 
     private static final int READ_THREAD_COUNT = 8;
     private static final int BACKGROUND_THREAD_COUNT = 4;
     private static final int MAX_READ_LOOP_COUNT = 4;
+    private static final Duration MIN_START_RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration MAX_START_RETRY_DELAY = Duration.ofSeconds(8);
 
     private final Closer resources = Closer.create();
     private volatile boolean isClosing;
@@ -80,6 +86,21 @@ public final class ChunkServerNode implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
+        }
+    }
+
+    /** Does what {@link #start} does, but waits while no data directory is usable, as before its disk is mounted. */
+    public static ChunkServerNode startOnceDiskIsUsable(
+            ChunkServerConfig config, ChunkServerSettings settings, ListenerConfig listener) throws IOException {
+        for (Duration delay = MIN_START_RETRY_DELAY;
+                ;
+                delay = Comparators.min(delay.multipliedBy(2), MAX_START_RETRY_DELAY)) {
+            try {
+                return start(config, settings, listener);
+            } catch (NoUsableDiskException e) {
+                LOG.error("Waiting for a disk: {}. Mount it, or start with --format if it is new", e.getMessage());
+                Uninterruptibles.sleepUninterruptibly(delay);
+            }
         }
     }
 
@@ -151,7 +172,10 @@ public final class ChunkServerNode implements AutoCloseable {
         loop.execute(() -> reportService.start(config.metadataAddresses()));
     }
 
-    /** A directory that cannot be locked for another reason than its use is kept: it fails when it is loaded. */
+    /**
+     * Only a lock that another server holds is an error here. After any other failure the directory stays in the list,
+     * and fails when it is loaded.
+     */
     private static List<Disk> lockDisks(ChunkServerConfig config, Closer locks) throws IOException {
         List<Disk> disks = new ArrayList<>();
         for (Path directory : config.dataDirectories()) {

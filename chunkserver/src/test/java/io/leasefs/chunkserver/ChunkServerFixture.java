@@ -225,7 +225,7 @@ final class ChunkServerFixture {
                             List.of(process.createLoop()),
                             process,
                             process.getAllocator(),
-                            disks.stream().map(disk -> disk.attachDisk(process)).toList(),
+                            process.attachDisks(disks),
                             config,
                             settings,
                             SimulatedCredentials.GRANT_SIGNER)

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.credentials.ListenerConfig;
@@ -12,6 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +65,22 @@ final class ChunkServerNodeTest {
         assertThatIOException()
                 .isThrownBy(() -> startNode(createConfig("cluster", "")))
                 .withMessageContaining("is not formatted");
+    }
+
+    @Test
+    void waitsForItsOnlyDisk() throws Exception {
+        ChunkServerNode.formatStorage(createConfig("cluster", "unmounted"));
+        ChunkServerConfig config = createConfig("cluster", "data");
+        var start = new FutureTask<>(() ->
+                ChunkServerNode.startOnceDiskIsUsable(config, ChunkServerSettings.DEFAULT, createListener(config)));
+        Thread.ofVirtual().start(start);
+        assertThatThrownBy(() -> start.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        Files.move(rootDirectory.resolve("unmounted"), rootDirectory.resolve("data"), ATOMIC_MOVE);
+
+        try (ChunkServerNode node = start.get(60, TimeUnit.SECONDS)) {
+            waitForFailedDiskCount(node, 0);
+        }
     }
 
     @Test
@@ -116,8 +136,11 @@ final class ChunkServerNodeTest {
     }
 
     private static ChunkServerNode startNode(ChunkServerConfig config) throws IOException {
-        NodeCredentials credentials = NodeCredentials.createLoopback(Token.generateToken(), Token.generateToken());
-        return ChunkServerNode.start(
-                config, ChunkServerSettings.DEFAULT, new ListenerConfig(config.address(), credentials));
+        return ChunkServerNode.start(config, ChunkServerSettings.DEFAULT, createListener(config));
+    }
+
+    private static ListenerConfig createListener(ChunkServerConfig config) {
+        return new ListenerConfig(
+                config.address(), NodeCredentials.createLoopback(Token.generateToken(), Token.generateToken()));
     }
 }

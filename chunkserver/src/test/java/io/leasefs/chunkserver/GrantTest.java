@@ -184,6 +184,21 @@ final class GrantTest {
         assertThat(isExpired(verifier, createPosition(0, 10))).isTrue();
     }
 
+    @Test
+    void serverThatIsCutOffFromLeaderStopsHonoringLaterGrantsUntilItReconnects() {
+        var verifier = new GrantVerifier(
+                fixture.network.addHost("verifier").startProcess().createLoop(), GRANT_SIGNER, createPosition(0, 5));
+        verifier.recordPosition(createPosition(0, 10));
+
+        fixture.scheduler.runFor(Duration.ofSeconds(140));
+        assertThat(isExpired(verifier, createPosition(0, 20))).isFalse();
+        fixture.scheduler.runFor(Duration.ofSeconds(12));
+        assertThat(isExpired(verifier, createPosition(0, 20))).isTrue();
+
+        verifier.recordPosition(createPosition(0, 20));
+        assertThat(isExpired(verifier, createPosition(0, 20))).isFalse();
+    }
+
     private static boolean isExpired(GrantVerifier verifier, LogPosition position) {
         Failure refusal = verifier.findRefusal(ReadRequest.newBuilder()
                 .setFileId(FILE_ID)

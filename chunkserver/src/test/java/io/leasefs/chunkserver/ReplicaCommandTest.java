@@ -18,9 +18,11 @@ import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import io.leasefs.testkit.SimulatedDisk;
 import java.time.Duration;
@@ -64,6 +66,47 @@ final class ReplicaCommandTest {
                 .extracting(ChunkId::chunkIndex)
                 .containsExactly(0, 1);
         assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsReplicaThatIsLongerThanTheReportOfItsDelete() {
+        fixture.writeChunk(0, 1000);
+        ReportStream reports = fixture.head.getReports();
+        ReplicaReport.Builder reported = ReplicaReport.newBuilder()
+                .setState(ReplicaState.STALE)
+                .setVersion(VERSION)
+                .setPipelineId(PIPELINE_ID)
+                .setDurable(createProgress(0, 500, 500));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            reports.sendCommand(TERM, createDelete(reported));
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+            assertThat(reports.replicas).isEmpty();
+            assertThat(fixture.head.readChunk(0, 0, VERSION, 1000)).isNull();
+            reported.setIsDuplicate(true);
+        }
+
+        reports.sendCommand(TERM, createDelete(reported.setDurable(createProgress(0, 1000, 1000))));
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.head.countReplicaFiles()).isZero();
+    }
+
+    @Test
+    void doesNotCutFencedReplicaThatIsLongerThanTheReportOfItsSeal() {
+        fixture.writeChunk(0, 1000);
+        fixture.head.fenceReplica(0, PIPELINE_ID, VERSION + 1);
+        ReportStream reports = fixture.head.getReports();
+        SealReplica.Builder seal = SealReplica.newBuilder()
+                .setFileId(FILE_ID)
+                .setVersion(VERSION + 1)
+                .setEndOffset(500);
+
+        reports.sendCommand(TERM, ReportCommand.newBuilder().addSeals(seal.setReportedEndOffset(500)));
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(reports.getState(0)).isEqualTo(ReplicaState.UNSEALED);
+
+        reports.sendCommand(TERM, ReportCommand.newBuilder().addSeals(seal.setReportedEndOffset(1000)));
+        fixture.head.waitForState(0, ReplicaState.SEALED);
     }
 
     @Test
@@ -256,6 +299,11 @@ final class ReplicaCommandTest {
                     CopySource.newBuilder().setEndpoint(source.getEndpoint()).setVersion(VERSION));
         }
         return copy;
+    }
+
+    private static ReportCommand.Builder createDelete(ReplicaReport.Builder reported) {
+        return ReportCommand.newBuilder()
+                .addDeletes(DeleteReplica.newBuilder().setFileId(FILE_ID).setReported(reported));
     }
 
     static ReportCommand.Builder createDelete(int chunkIndex, long pipelineId) {

@@ -1,12 +1,12 @@
 package io.leasefs.cli;
 
 import com.google.common.reflect.ClassPath;
-import io.leasefs.cli.cluster.PortRange;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.transport.TransportSecurity;
 import io.leasefs.protocol.wire.ErrorCode;

@@ -14,6 +14,7 @@ import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.client.write.SuspectServers;
 import io.leasefs.client.write.WriterGroup;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -54,6 +55,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -79,7 +82,7 @@ public final class AsyncClient {
     private final MemoryBudget readAheadBudget;
     private final List<WriterGroup> writerGroups;
     private final List<ReaderGroup> readerGroups;
-    private final AtomicInteger writerCount;
+
     private final AtomicInteger readerCount;
     private final StatusReader statusReader;
     private final boolean isView;
@@ -111,7 +114,7 @@ public final class AsyncClient {
         this.config = config;
         this.writerGroups = new ArrayList<>();
         this.readerGroups = new ArrayList<>();
-        this.writerCount = new AtomicInteger();
+
         this.readerCount = new AtomicInteger();
         this.isView = false;
         this.loops = eventLoops.stream()
@@ -161,7 +164,7 @@ public final class AsyncClient {
         this.readAheadBudget = parent.readAheadBudget;
         this.writerGroups = parent.writerGroups;
         this.readerGroups = parent.readerGroups;
-        this.writerCount = parent.writerCount;
+
         this.readerCount = parent.readerCount;
         this.isView = true;
     }
@@ -507,8 +510,8 @@ public final class AsyncClient {
     }
 
     CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
-        return writerGroups
-                .get(Math.floorMod(writerCount.getAndIncrement(), loops.size()))
+        // The next file of a recording therefore gets the loop of the closed file, and reuses that loop's connections.
+        return Collections.min(writerGroups, Comparator.comparingInt(WriterGroup::getWriterCount))
                 .openWriter(config.token(), path, edit);
     }
 
@@ -556,10 +559,14 @@ public final class AsyncClient {
                 result.completeExceptionally(error);
                 return;
             }
-            // Open extents may overlap, and the locations must not.
+            // The extents of open chunks may overlap, but the returned locations must not.
             long startOffset = locations.isEmpty() ? extent.startOffset() : offset;
             locations.add(new ChunkLocation(
-                    extent.chunkIndex(), startOffset, extent.endOffset(), extent.pipelineId() != 0, extent.servers()));
+                    extent.chunkIndex(),
+                    startOffset,
+                    extent.endOffset(),
+                    extent.pipelineId() != PipelineIds.MATCH_BY_VERSION,
+                    extent.servers()));
             collectLocations(reader, extent.endOffset(), endOffset, locations, result);
         });
     }

@@ -25,7 +25,7 @@ public final class FeedClient {
         return applyEdit(FeedEdit.newBuilder().setName(name).setJoinFileId(fileId));
     }
 
-    /** Declares that the source of a file broke off, before or just after the file's close. */
+    /** Declares that the source of a file ended unexpectedly, before or just after the file's close. */
     public CompletableFuture<FeedResult> markInterrupted(String name, long fileId) {
         return applyEdit(FeedEdit.newBuilder().setName(name).setInterruptedFileId(fileId));
     }

@@ -8,7 +8,10 @@ import java.util.regex.Pattern;
  * background, and a failure of one does not affect the recording.
  */
 public final class FeedMembership {
-    /** A date and the time after it, Unix time, or a number before the extension that is not part of a word. */
+    /**
+     * Matches the part of a path that varies within a feed: a date and the time after it, Unix time, or a number before
+     * the extension that is not part of a word.
+     */
     private static final Pattern SEQUENCE_PART = Pattern.compile(
             "(?<!\\d)20\\d\\d[-_/]?[01]\\d[-_/]?[0-3]\\d([-_/:T]?\\d)*|(?<!\\d)1\\d{9}(?!\\d)|(?<=[-_/])\\d+(?=(\\.\\w+)?$)");
 
@@ -36,7 +39,7 @@ public final class FeedMembership {
         }
     }
 
-    /** Declares that the source broke off, so that the close of the file is not a normal end. */
+    /** Declares that the source ended unexpectedly, so that the close of the file is not a normal end. */
     public void markInterrupted() {
         joinFeed();
         feeds.markInterrupted(feedName, fileId);

@@ -81,8 +81,8 @@ public final class LeaseFsOutputStream extends OutputStream {
     }
 
     /**
-     * Gives up the stream without blocking. The file closes at a flush point no earlier than the last acknowledged
-     * one, or is deleted if it was to be published on close.
+     * Aborts the stream without blocking. The file closes at a flush point no earlier than the last acknowledged one,
+     * or is deleted if it was to be published on close.
      */
     public void abort() {
         writer.abort();

@@ -23,7 +23,10 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
     /** How long a listing waits for the visible length of an open file. */
     private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Ends a listing whose directory a file has replaced since the previous page. The file is none of its entries. */
+    /**
+     * The last, empty page of a listing whose directory was replaced by a file after the previous page. That file is
+     * not an entry of the directory.
+     */
     private static final DirectoryPage EMPTY_LAST_PAGE =
             DirectoryPage.newBuilder().setIsDirectory(true).build();
 

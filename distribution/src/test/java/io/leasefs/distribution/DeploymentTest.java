@@ -3,9 +3,9 @@ package io.leasefs.distribution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
-import io.leasefs.cli.cluster.PortRange;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.common.ProductVersion;
+import io.leasefs.protocol.transport.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

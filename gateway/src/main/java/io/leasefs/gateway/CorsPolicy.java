@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Lets pages of the configured origins read. They must bring a link or a token: saved credentials are never allowed. */
+/**
+ * Lets pages of the configured origins read. A request must have a signed link or a token, because the policy never
+ * allows the browser's saved credentials.
+ */
 public record CorsPolicy(ImmutableSet<String> allowedOrigins) {
     private static final String ANY_ORIGIN = "*";
     private static final Pattern ORIGIN = Pattern.compile("\\*|https?://([a-z0-9._-]+|\\[[0-9a-f:]+])(:[0-9]+)?");
@@ -32,7 +35,7 @@ public record CorsPolicy(ImmutableSet<String> allowedOrigins) {
         boolean isAllowed = !origin.isEmpty()
                 && (allowedOrigins.contains(origin) || allowedOrigins.contains(ANY_ORIGIN))
                 && (method.equals("GET") || method.equals("HEAD"));
-        exchange.setHeader("Vary", "Accept, Origin");
+        exchange.setHeader("Vary", "Accept, Origin, Sec-Fetch-Dest");
         if (isAllowed) {
             exchange.setHeader("Access-Control-Allow-Origin", allowedOrigins.contains(origin) ? origin : ANY_ORIGIN);
             exchange.setHeader("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag");

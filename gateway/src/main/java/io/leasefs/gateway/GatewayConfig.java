@@ -1,5 +1,7 @@
 package io.leasefs.gateway;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.leasefs.client.ClientConfig;
@@ -18,6 +20,9 @@ import java.time.Duration;
  *
  * @param maxDownloadCount the share of the concurrent requests that downloads may take
  * @param drainTimeout how long a gateway that stops waits for its uploads to end
+ * @param s3ServesPrefixes whether an S3 object whose end is unknown ends at its proven length, instead of waiting. It is
+ *     off by default, because S3 cannot tell a client that a size is a lower bound. Turn it on to rescue footage while a
+ *     recovery waits. See journal/s3-api.md.
  */
 public record GatewayConfig(
         ClientConfig client,
@@ -27,7 +32,8 @@ public record GatewayConfig(
         HttpLimits limits,
         int maxDownloadCount,
         Duration drainTimeout,
-        CorsPolicy corsPolicy) {
+        CorsPolicy corsPolicy,
+        boolean s3ServesPrefixes) {
     private static final String ADDRESS = "address";
     private static final String FLUSH_INTERVAL = "flush.interval";
     private static final String IDLE_TIMEOUT = "idle.timeout";
@@ -36,6 +42,7 @@ public record GatewayConfig(
     private static final String SEND_BUFFER_SIZE = "send.buffer.size";
     private static final String DRAIN_TIMEOUT = "drain.timeout";
     private static final String CORS_ALLOWED_ORIGINS = "cors.allowed.origins";
+    private static final String S3_READ_PREFIX = "s3.read.prefix";
 
     public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
             // A gateway has no token of its own.
@@ -45,7 +52,7 @@ public record GatewayConfig(
             .add(NodeCredentials.DIRECTORY_KEY)
             .add(MonitoringAddress.KEY)
             .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS, MAX_DOWNLOADS, SEND_BUFFER_SIZE, DRAIN_TIMEOUT)
-            .add(CORS_ALLOWED_ORIGINS)
+            .add(CORS_ALLOWED_ORIGINS, S3_READ_PREFIX)
             .build();
 
     private static final Duration MIN_DURATION = Duration.ofMillis(10);
@@ -81,7 +88,13 @@ public record GatewayConfig(
                 new CorsPolicy(
                         file.hasKey(CORS_ALLOWED_ORIGINS)
                                 ? ImmutableSet.copyOf(file.getList(CORS_ALLOWED_ORIGINS, CorsPolicy::parseOrigin))
-                                : ImmutableSet.of()));
+                                : ImmutableSet.of()),
+                file.getValue(S3_READ_PREFIX, GatewayConfig::parseBoolean, false));
+    }
+
+    private static boolean parseBoolean(String text) {
+        checkArgument(text.equals("true") || text.equals("false"), "expected true or false, got \"%s\"", text);
+        return text.equals("true");
     }
 
     private static Duration readDuration(PropertiesFile file, String key, Duration defaultDuration)

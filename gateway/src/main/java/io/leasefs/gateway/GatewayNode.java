@@ -73,14 +73,14 @@ public final class GatewayNode implements AutoCloseable {
         return router.downloads.getRepeatedLookupCount();
     }
 
-    /** Turns unready, and waits up to {@code drain.timeout} for a moment without uploads. */
+    /** Makes the readiness check fail, and waits up to {@code drain.timeout} until no upload is in progress. */
     public void drainUploads() {
         if (!admission.drainUploads(drainTimeout)) {
             LOG.info("Uploads remain after drain.timeout {}", Units.formatDuration(drainTimeout));
         }
     }
 
-    /** Interrupts all requests. The files of uploads close at their last boundaries. */
+    /** Interrupts all requests. The file of each upload closes at its last complete frame. */
     @Override
     public void close() {
         try (client;

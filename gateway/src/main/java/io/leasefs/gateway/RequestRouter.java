@@ -22,7 +22,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Routes a gateway's requests. Each acts with its own token, which the cluster checks. */
+/** Routes a gateway's requests. Each request uses its caller's token, which the cluster verifies. */
 final class RequestRouter implements HttpServer.RequestHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
     private static final String FILES_PREFIX = "/files";
@@ -48,8 +48,8 @@ final class RequestRouter implements HttpServer.RequestHandler {
         this.admission = admission;
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
-        this.s3 = new S3Handler(sharedClient, admission, downloads);
-        this.uploads = new UploadHandler(timer, config.flushInterval());
+        this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes());
+        this.uploads = new UploadHandler(timer, config.flushInterval(), admission);
         this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits());
     }
 
@@ -74,7 +74,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
         } else if (exchange.getHeader("Authorization").isEmpty()
                 && !requestPath.equals("/")
                 && !hasPrefix(requestPath, FILES_PREFIX)) {
-            // An anonymous S3 client expects S3's refusal.
+            // An S3 client that sends no signature expects an error in S3's XML format.
             s3.handleRequest(exchange);
         } else {
             handleFileRequest(exchange, requestPath);
@@ -123,7 +123,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
         }
     }
 
-    /** It needs no token, so that a proxy beside a camera holds no secret of the cluster. */
+    /** The readiness check needs no token, so that a proxy beside a camera stores no secret of the cluster. */
     private void sendReadiness(HttpExchange exchange) throws IOException {
         exchange.requireMethod("GET", "HEAD");
         admission.checkReadiness();

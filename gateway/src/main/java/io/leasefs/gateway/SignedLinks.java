@@ -58,7 +58,7 @@ public final class SignedLinks {
         try {
             return new Access(sharedClient.withToken(sharedClient.redeemReadLink(parts[2], path)), path);
         } catch (UnauthenticatedException error) {
-            // After status 401 a browser would ask for a password.
+            // The status is 403, because status 401 would make a browser ask for a password.
             throw new HttpStatusException(
                     HttpStatus.FORBIDDEN_403, error.getFailure().getMessage());
         }

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -44,6 +45,7 @@ import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.test.LambdaTestUtils;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
@@ -135,25 +137,55 @@ final class FileSystemTest {
 
     @Test
     void listsExactLengthOfOpenFileWhoseServersAnswerLate() throws Exception {
-        List<LocalNode> chunkServers = SharedCluster.getCluster().getChunkServers();
         try (FSDataOutputStream output = fileSystem.create(file)) {
             output.writeBytes("flushed");
             output.hsync();
-            var listing = new FutureTask<>(() -> fileSystem.listStatus(directory));
-            try {
-                for (LocalNode server : chunkServers) {
-                    server.pause();
-                }
-                new Thread(listing).start();
-                // Longer than the client's timeout for the lengths in a listing.
-                Thread.sleep(2000);
-            } finally {
-                for (LocalNode server : chunkServers) {
-                    server.resume();
-                }
-            }
+            FutureTask<FileStatus[]> listing = listWhileServersPause(directory, _ -> {});
             assertThat(listing.get()[0].getLen()).isEqualTo(7);
         }
+    }
+
+    @Test
+    void listingOfOpenFileFailsIfTheFileIsDeletedMeanwhile() throws Exception {
+        FSDataOutputStream output = fileSystem.create(file);
+        output.writeBytes("flushed");
+        output.hsync();
+        var _ = listWhileServersPause(file, listing -> {
+            fileSystem.delete(file, false);
+            assertThatThrownBy(listing::get).hasCauseInstanceOf(FileNotFoundException.class);
+        });
+        output.abort();
+    }
+
+    @Test
+    void listsOpenFileThatIsRenamedMeanwhile() throws Exception {
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.writeBytes("flushed");
+            output.hsync();
+            var listing = listWhileServersPause(directory, _ -> fileSystem.rename(file, otherFile));
+            assertThat(listing.get()).extracting(FileStatus::getLen).containsExactly(7L);
+        }
+    }
+
+    /** Starts to list {@code path}, and runs {@code action} while the listing waits for the length of an open file. */
+    private FutureTask<FileStatus[]> listWhileServersPause(Path path, ConsumerRaisingIOE<Future<?>> action)
+            throws Exception {
+        List<LocalNode> chunkServers = SharedCluster.getCluster().getChunkServers();
+        var listing = new FutureTask<>(() -> fileSystem.listStatus(path));
+        try {
+            for (LocalNode server : chunkServers) {
+                server.pause();
+            }
+            new Thread(listing).start();
+            // Longer than the client's timeout for the lengths in a listing.
+            Thread.sleep(2000);
+            action.accept(listing);
+        } finally {
+            for (LocalNode server : chunkServers) {
+                server.resume();
+            }
+        }
+        return listing;
     }
 
     @Test

@@ -86,7 +86,10 @@ final class HadoopOutputStream extends OutputStream implements Syncable, Abortab
         return new AbortResult(!wasOpen, null);
     }
 
-    /** Ends a stream that has flushed at its last flush point, so that its owner's close fails. Closes any other. */
+    /**
+     * Aborts a stream that has flushed, so that its file ends at the last flush point and a later {@code close} fails.
+     * Closes a stream that has never flushed.
+     */
     void closeAtShutdown() throws IOException {
         if (state.compareAndSet(State.FLUSHED, State.ABORTED_AT_SHUTDOWN)) {
             output.abort();

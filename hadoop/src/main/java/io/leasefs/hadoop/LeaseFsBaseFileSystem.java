@@ -11,6 +11,7 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.ListingPage;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.AlreadyExistsException;
@@ -299,22 +300,34 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     @Override
     public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
         Path qualifiedPath = makeQualified(path);
-        var entries = new ListingIterator(startAfterName ->
-                callRead(qualifiedPath, pathName -> client.listDirectoryPage(pathName, startAfterName, 0, false)));
-        return RemoteIterators.mappingRemoteIterator(
-                RemoteIterators.filteringRemoteIterator(
-                        RemoteIterators.mappingRemoteIterator(entries, this::resolveLength), Optional::isPresent),
-                Optional::orElseThrow);
+        var entries = new ListingIterator(startAfterName -> callRead(qualifiedPath, pathName -> {
+            Optional<ListingPage> page;
+            do {
+                page = resolveLengths(client.listDirectoryPage(pathName, startAfterName, 0, false));
+            } while (page.isEmpty());
+            return page.get();
+        }));
+        return RemoteIterators.mappingRemoteIterator(entries, converter::convertFileStatus);
     }
 
-    /** Hadoop's status cannot mark a length as a lower bound, so this waits for the exact one. Empty if the file is gone. */
-    private Optional<FileStatus> resolveLength(io.leasefs.client.FileStatus entry) throws IOException {
-        FileStatus status = converter.convertFileStatus(entry);
-        try {
-            return Optional.of(entry.isLengthLowerBound() && !readsPrefix() ? getFileStatus(status.getPath()) : status);
-        } catch (FileNotFoundException error) {
-            return Optional.empty();
+    /**
+     * Hadoop's status cannot mark a length as a lower bound, so this waits for the exact lengths. Returns nothing if such a
+     * file has left its path meanwhile, because {@code page} without it may match no state of the directory.
+     */
+    private Optional<ListingPage> resolveLengths(ListingPage page) throws IOException {
+        var entries = new ArrayList<io.leasefs.client.FileStatus>();
+        for (io.leasefs.client.FileStatus entry : page.entries()) {
+            try {
+                var status = entry.isLengthLowerBound() && !readsPrefix() ? client.getStatus(entry.path()) : entry;
+                if (status.inodeId() != entry.inodeId()) {
+                    return Optional.empty();
+                }
+                entries.add(status);
+            } catch (NotFoundException error) {
+                return Optional.empty();
+            }
         }
+        return Optional.of(new ListingPage(entries, page.hasMore(), page.isDirectory()));
     }
 
     @Override

@@ -12,9 +12,9 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
- * A socket that can withhold responses until its peer pauses. With {@code -http_persistent}, ffmpeg pipelines its uploads
- * and closes without reading. Any response that reaches it then makes its kernel reset the connection, and discard the
- * segments that it has not yet sent.
+ * A socket that can withhold responses until its peer pauses. With {@code -http_persistent}, ffmpeg pipelines its
+ * uploads and closes without reading. Any response that reaches it then makes the kernel of ffmpeg's machine reset the
+ * connection, and discard the segments that it has not yet sent.
  */
 final class DeferringEndPoint extends SocketChannelEndPoint {
     private static final Duration PAUSE = Duration.ofMillis(500);

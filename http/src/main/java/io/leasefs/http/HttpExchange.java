@@ -42,7 +42,7 @@ public final class HttpExchange {
     private record DrainLimit(Duration timeout, long byteCount) {
         static final DrainLimit DECLARED_LENGTH = new DrainLimit(Duration.ofSeconds(2), 64 << 20);
 
-        /** ffmpeg never reads the status of a chunked upload. Only the reset tells it of the failure. */
+        /** ffmpeg never reads the status of a chunked upload. Only a TCP reset makes it report the failure. */
         static final DrainLimit CHUNKED = new DrainLimit(Duration.ofMillis(200), 64 << 10);
     }
 
@@ -312,7 +312,10 @@ public final class HttpExchange {
         }
     }
 
-    /** Responds with {@code error}. Throws if that may not reach the peer, whose connection must then be reset. */
+    /**
+     * Responds with {@code error}. Throws if the peer may never read the response; the caller must then reset the
+     * connection.
+     */
     void sendError(HttpStatusException error) throws IOException {
         if (response.isCommitted()) {
             throw error;

@@ -3,7 +3,7 @@ package io.leasefs.http;
 import java.time.Duration;
 
 /**
- * The bounds on what peers can make an {@link HttpServer} hold.
+ * The limits on the connections, requests and memory that peers can occupy in an {@link HttpServer}.
  *
  * @param idleTimeout limits a stall of the peer in a body, and the wait for a complete request header
  * @param maxRequestCount further concurrent requests get status 503

@@ -44,7 +44,7 @@ public final class HttpServer implements AutoCloseable {
     /** The JDK sends no TLS 1.3 session ticket if sessions outlast the protocol's limit of 7 days for a ticket. */
     private static final Duration TICKETLESS_SESSION_TIMEOUT = Duration.ofDays(8);
 
-    /** Holds a path of the maximum length with every byte percent-encoded. */
+    /** The limit on a request's header admits a path of the maximum length with every byte percent-encoded. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     /** Sends the response of one request, or throws an {@link HttpStatusException} or a {@link LeaseFsException}. */
@@ -167,8 +167,9 @@ public final class HttpServer implements AutoCloseable {
         configuration.addCustomizer(new SecureRequestCustomizer(false));
         var tls = new SslContextFactory.Server();
         tls.setSslContext(tlsContext);
-        // ffmpeg closes an upload without reading. If a ticket is unread then, its kernel resets the connection and
-        // discards the bytes that it has not yet sent. So nothing may be sent before the request body has arrived.
+        // ffmpeg closes an upload without reading. If a TLS session ticket is unread then, its kernel resets the
+        // connection and discards the bytes that it has not yet sent. So nothing may be sent before the request body
+        // has arrived.
         tls.setSslSessionTimeout((int) TICKETLESS_SESSION_TIMEOUT.toSeconds());
         tls.setSslSessionCacheSize(1);
         return createConnector(AbstractConnectionFactory.getFactories(tls, http));

@@ -8,9 +8,9 @@ import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
- * Bounds the connections that have no request in progress, in time and in number. An idle timeout alone would let a peer
- * without credentials hold a connection by sending single bytes, and a connection limit alone would let idle viewers
- * keep cameras out.
+ * Bounds the connections that have no request in progress, in time and in number. An idle timeout alone would let a
+ * peer without credentials hold a connection by sending single bytes, and a connection limit alone would let idle
+ * viewers occupy the connections that uploads need.
  */
 final class IdleConnections implements Connection.Listener {
     /** The oldest first. */
@@ -43,7 +43,7 @@ final class IdleConnections implements Connection.Listener {
         }
     }
 
-    /** Closes the connection after the timeout, or once {@code maxCount} later ones are idle. */
+    /** Closes the connection after the timeout, or once {@code maxCount} connections have become idle after it. */
     void addConnection(Connection connection) {
         Map.Entry<Connection, Scheduler.Task> oldest;
         synchronized (this) {

@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import io.leasefs.metadata.audit.FileAuditLog;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.overview.GatewayFile;
 import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.raft.backup.BackupFile;
@@ -137,6 +138,9 @@ public final class MetadataNode implements AutoCloseable {
         overviewCollector = new OverviewCollector(config.clusterId(), loop, network, server);
         overviewCollector.startListening();
         nodeRegistry = server.getNodeRegistry();
+        var gatewayFile = new GatewayFile(config.dataDirectory().resolve("gateways"), workerPool);
+        List<String> gatewayNames = gatewayFile.readNames();
+        loop.execute(() -> server.getNodeRegistry().restoreGateways(gatewayNames, gatewayFile::startWrite));
         nodeRegistry.startListening(network, listener.credentials().deriveHeartbeatSecret(), editLog::getMembership);
         // Bound first, so that clients are redirected and status is answered while a large image loads.
         network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));

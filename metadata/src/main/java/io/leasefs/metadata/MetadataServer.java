@@ -153,7 +153,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     @Override
     public Runnable readImage(InputStream input) throws IOException {
-        // The heap need not hold two states. A member that reads an image applies no entry before it is installed.
+        // The old state is dropped first, so that the heap need not hold two states. That is safe, because a member
+        // that reads an image applies no entry before it is installed.
         loop.execute(() -> {
             reportAcceptor.suspendAccepting();
             replaceState(MetadataState.createEmpty(), new LocationStore());
@@ -196,8 +197,13 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     /** Serves a request that {@link AccessFilter} has authorized. */
     private void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
-        if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
-            // Until a quorum confirms the loss, this leader may just be deposed.
+        if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
+            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
+                    ErrorCode.NOT_LEADER,
+                    "this follower is behind the chunk servers, and may lack this token's revocation;"
+                            + " use the root token")));
+        } else if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
+            // Until a quorum confirms the loss, the report may only mean that this leader has been deposed.
             callback.accept(
                     serviceRefusal.getCode() == ErrorCode.NOT_LEADER
                             ? Responses.NOT_LEADER
@@ -205,11 +211,16 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                                     ErrorCode.UNAUTHENTICATED, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.hasGetStatus()) {
             callback.accept(MetadataResponse.newBuilder()
-                    .setClusterStatus(describeCluster())
+                    .setClusterStatus(
+                            request.getIsServerStatusOnly() ? describeServer().build() : describeCluster())
                     .build());
         } else if (request.getAdmin().hasForgetGatewayName()) {
             nodeRegistry.forgetNode(request.getAdmin().getForgetGatewayName());
             callback.accept(Responses.SUCCESS);
+        } else if (request.getAdmin().hasOverrideVoteGate() && hasCreatedToken(request)) {
+            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
+                    ErrorCode.PERMISSION_DENIED,
+                    "permission denied: this server's log may lack this token's revocation; use the root token")));
         } else if (request.getAdmin().hasOverrideVoteGate()) {
             editLog.overrideVoteGate();
             callback.accept(Responses.SUCCESS);
@@ -233,6 +244,13 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         } else {
             leader.handleRequest(connection, request, callback);
         }
+    }
+
+    /** Without a leader no state can be confirmed, and an administrator needs this server's status most. */
+    private boolean isStaleFollower() {
+        return leader == null
+                && getStorage().isLogBehind()
+                && !editLog.getLeaderAddress().isEmpty();
     }
 
     private boolean hasCreatedToken(MetadataRequest request) {
@@ -274,13 +292,17 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         return new OverviewPager(describeCluster(), getStorage().getRecordingMonitor());
     }
 
-    @Override
-    public ClusterStatus describeCluster() {
-        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+    private ClusterStatus.Builder describeServer() {
+        return ClusterStatus.newBuilder()
                 .setServer(editLog.getStatus().toBuilder()
                         .setIsLeader(leader != null)
                         .setReportedServerCount(getStorage().countReportedServers())
                         .setAppliedIndex(state.getAppliedIndex()));
+    }
+
+    @Override
+    public ClusterStatus describeCluster() {
+        ClusterStatus.Builder status = describeServer();
         nodeRegistry.describeNodes(status);
         if (leader != null) {
             status.setFileCount(state.getNamespace().getFileCount()

@@ -26,8 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. The reports
- * of chunk servers already show that they run, so they connect only for a heartbeat, and rarely.
+ * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
+ * server's reports already show that it runs, so it sends these heartbeats rarely, and connects only for the duration
+ * of one.
  */
 public final class HeartbeatSender implements AutoCloseable {
     private static final long FAREWELL_TIMEOUT_MILLIS = 500;
@@ -79,7 +80,7 @@ public final class HeartbeatSender implements AutoCloseable {
                         .startSending();
     }
 
-    /** Has the metadata servers forget this node, because it is stopped on purpose. */
+    /** Asks the metadata servers to remove this node from their list, so that a deliberate stop raises no alert. */
     @Override
     public void close() {
         try (loops;

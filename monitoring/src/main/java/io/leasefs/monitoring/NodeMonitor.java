@@ -20,7 +20,9 @@ public interface NodeMonitor {
     /** Throws, with the reason, unless the node takes part in a working cluster. */
     void checkReadiness() throws IOException;
 
-    /** Answers a request that carries its own proof instead of a token, and returns false for any other. */
+    /**
+     * Answers a request that is authorized by a status page ticket instead of a token, and returns false for any other.
+     */
     default boolean handleTicketRequest(HttpExchange exchange) throws IOException {
         return false;
     }

@@ -3,6 +3,7 @@ package io.leasefs.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
@@ -26,7 +27,17 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterFileSystem implements FuseOperations {
     private static final Duration CACHE_TIMEOUT = Duration.ofSeconds(1);
 
-    private record OpenFile(Node node, LeaseFsInputStream input) {}
+    private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
+    private static final Duration PREFETCHED_FILE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A status, and the {@link System#nanoTime} before it was requested. */
+    private record TimedStatus(FileStatus status, long requestNanos) {
+        Duration getAge() {
+            return Duration.ofNanos(System.nanoTime() - requestNanos);
+        }
+    }
+
+    private record FileContent(long fileId, ByteBuffer firstBytes) {}
 
     private interface ClientCall<T> {
         T callClient() throws IOException;
@@ -36,6 +47,12 @@ public final class ClusterFileSystem implements FuseOperations {
     private final long cacheLimitBytes;
     private final boolean servesPrefixes;
     private final NodeTable nodes;
+    private final Prefetcher<TimedStatus> statuses =
+            new Prefetcher<>(entry -> !entry.isOpen(), CACHE_TIMEOUT, this::fetchStatus);
+    private final Prefetcher<FileContent> contents = new Prefetcher<>(
+            entry -> !entry.isDirectory() && !entry.isOpen() && entry.length() <= MAX_PREFETCHED_FILE_BYTES,
+            PREFETCHED_FILE_TIMEOUT,
+            this::fetchContent);
     private final AtomicLong lastHandleId = new AtomicLong();
     private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
     private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
@@ -43,7 +60,7 @@ public final class ClusterFileSystem implements FuseOperations {
     /**
      * Serves the directory {@code rootPath}.
      *
-     * @param cacheLimitBytes closed files of up to this length go through the page cache, which slows their first read
+     * @param cacheLimitBytes closed files of up to this length go through the page cache
      * @param servesPrefixes whether a file whose end is unknown ends at its proven length, instead of waiting there
      */
     public ClusterFileSystem(LeaseFsClient client, FilePath rootPath, long cacheLimitBytes, boolean servesPrefixes)
@@ -65,6 +82,11 @@ public final class ClusterFileSystem implements FuseOperations {
             throw new ErrnoException(ErrnoException.ENAMETOOLONG, path);
         }
         // The kernel does not cache the length of a live file, so no program sees a lower bound from here.
+        TimedStatus prefetched = statuses.takeValue(path).orElse(null);
+        if (prefetched != null && !prefetched.status().isOpen()) {
+            return createAttributes(
+                    nodes.recordLookup(prefetched.status()), prefetched.status().length(), prefetched.getAge());
+        }
         FileStatus status = translateErrors(ErrnoException.ENOENT, () -> client.getPrefixStatus(path));
         return createAttributes(nodes.recordLookup(status), status.length());
     }
@@ -101,7 +123,11 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public FileHandle openFile(long nodeId) throws IOException {
         Node node = nodes.getNode(nodeId);
-        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openFile(node.status.path()));
+        String path = node.status.path();
+        // After ESTALE the kernel looks the name up once more, and must then get its current node.
+        statuses.discardValue(path);
+        Optional<FileContent> content = contents.takeValue(path);
+        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openFile(path));
         Node.Identity identity = node.identity;
         boolean hasChanged =
                 !identity.isGrowing() && (input.isFileOpen() || input.getKnownLength() != identity.closedLength());
@@ -109,27 +135,30 @@ public final class ClusterFileSystem implements FuseOperations {
             input.close();
             throw new ErrnoException(ErrnoException.ESTALE, node.status.path());
         }
+        ByteBuffer firstBytes = content.filter(value -> value.fileId() == input.getFileId())
+                .map(FileContent::firstBytes)
+                .orElse(ByteBuffer.allocate(0));
         long handleId = lastHandleId.incrementAndGet();
         node.openStreams.add(input);
-        openFiles.put(handleId, new OpenFile(node, input));
+        openFiles.put(handleId, new OpenFile(node, input, firstBytes));
         return new FileHandle(handleId, !identity.isGrowing() && identity.closedLength() <= cacheLimitBytes);
     }
 
     @Override
     public void readFile(long handleId, long offset, ByteBuffer target) throws IOException {
         OpenFile file = requireNonNull(openFiles.get(handleId));
-        LeaseFsInputStream input = file.input();
+        LeaseFsInputStream input = file.input;
         synchronized (input) {
             // Proven bytes are returned at once, as a short read, while the end of the file is unknown.
             long neededEndOffset = offset + (input.isLengthLowerBound() ? 1 : target.remaining());
-            boolean mayHaveMore = file.node().identity.isGrowing() && neededEndOffset > input.getKnownLength();
+            boolean mayHaveMore = file.node.identity.isGrowing() && neededEndOffset > input.getKnownLength();
             long length = mayHaveMore ? refreshLength(input) : input.getKnownLength();
             if (offset < length) {
                 target.limit((int) Math.min(target.limit(), length - offset));
-                input.seek(offset);
-                while (target.hasRemaining()) {
-                    translateErrors(ErrnoException.ESTALE, () -> input.read(target));
-                }
+                translateErrors(ErrnoException.ESTALE, () -> {
+                    file.readBytes(offset, target);
+                    return target;
+                });
             }
         }
     }
@@ -137,16 +166,20 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public void closeFile(long handleId) {
         OpenFile file = requireNonNull(openFiles.remove(handleId));
-        synchronized (file.input()) {
-            file.node().openStreams.remove(file.input());
-            file.input().close();
+        synchronized (file.input) {
+            file.node.openStreams.remove(file.input);
+            file.input.close();
         }
     }
 
     @Override
     public long openDirectory(long nodeId) {
+        FileStatus directory = nodes.getNode(nodeId).status;
         long handleId = lastHandleId.incrementAndGet();
-        openDirectories.put(handleId, new OpenDirectory(client, nodes.getNode(nodeId).status));
+        openDirectories.put(handleId, new OpenDirectory(client, directory, entries -> {
+            statuses.recordListing(directory.path(), entries);
+            contents.recordListing(directory.path(), entries);
+        }));
         return handleId;
     }
 
@@ -170,9 +203,28 @@ public final class ClusterFileSystem implements FuseOperations {
                 : translateErrors(ErrnoException.ESTALE, input::refreshLength);
     }
 
+    private TimedStatus fetchStatus(String path) throws IOException {
+        long requestNanos = System.nanoTime();
+        return new TimedStatus(client.getPrefixStatus(path), requestNanos);
+    }
+
+    private FileContent fetchContent(String path) throws IOException {
+        try (LeaseFsInputStream input = client.openPrefix(path)) {
+            var bytes = new byte[(int) Math.min(input.getKnownLength(), MAX_PREFETCHED_FILE_BYTES)];
+            input.readFully(0, bytes, 0, bytes.length);
+            return new FileContent(input.getFileId(), ByteBuffer.wrap(bytes));
+        }
+    }
+
     private static Attributes createAttributes(Node node, long length) {
+        return createAttributes(node, length, Duration.ZERO);
+    }
+
+    private static Attributes createAttributes(Node node, long length, Duration statusAge) {
         FileStatus status = node.status;
-        Duration cacheTimeout = node.identity.isGrowing() ? Duration.ZERO : CACHE_TIMEOUT;
+        Duration cacheTimeout = node.identity.isGrowing()
+                ? Duration.ZERO
+                : Comparators.max(Duration.ZERO, CACHE_TIMEOUT.minus(statusAge));
         return new Attributes(
                 node.id, status.inodeId(), status.isDirectory(), length, status.modificationTimeMillis(), cacheTimeout);
     }

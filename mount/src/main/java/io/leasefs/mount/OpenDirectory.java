@@ -7,6 +7,7 @@ import io.leasefs.mount.fuse.FuseOperations.DirectoryEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One listing of a directory. It fetches pages on demand, and keeps their names so that an index stays valid. */
@@ -14,10 +15,14 @@ final class OpenDirectory {
     private final LeaseFsClient client;
     private final FileStatus directory;
     private final List<DirectoryEntry> entries = new ArrayList<>();
+    private final List<FileStatus> statuses = new ArrayList<>();
+    private final Consumer<List<FileStatus>> listingListener;
     private String lastName = "";
     private boolean hasMore;
 
-    OpenDirectory(LeaseFsClient client, FileStatus directory) {
+    /** {@code listingListener} gets the entries of each listing that reaches its end. */
+    OpenDirectory(LeaseFsClient client, FileStatus directory, Consumer<List<FileStatus>> listingListener) {
+        this.listingListener = listingListener;
         this.client = client;
         this.directory = directory;
     }
@@ -26,6 +31,7 @@ final class OpenDirectory {
     synchronized @Nullable DirectoryEntry getEntry(long index) throws IOException {
         if (index == 0) {
             entries.clear();
+            statuses.clear();
             entries.add(new DirectoryEntry(".", directory.inodeId(), true));
             entries.add(new DirectoryEntry("..", directory.inodeId(), true));
             lastName = "";
@@ -37,6 +43,10 @@ final class OpenDirectory {
             for (FileStatus entry : page.isDirectory() ? page.entries() : List.<FileStatus>of()) {
                 lastName = entry.getName();
                 entries.add(new DirectoryEntry(lastName, entry.inodeId(), entry.isDirectory()));
+                statuses.add(entry);
+            }
+            if (!hasMore) {
+                listingListener.accept(statuses);
             }
         }
         return index < entries.size() ? entries.get((int) index) : null;

@@ -10,7 +10,7 @@ public final class Memberships {
     public static final Comparator<Membership> ORDER =
             Comparator.comparingLong(Membership::getTerm).thenComparingLong(Membership::getIndex);
 
-    /** Five old and five new members. */
+    /** A membership change involves at most five old and five new members. */
     private static final int MAX_ADDRESS_COUNT = 10;
 
     private Memberships() {}

@@ -7,7 +7,7 @@ import java.util.List;
  * The visible length of an open file: the greatest flush point that is logged or committed.
  *
  * @param length a flush point that is certainly visible
- * @param certainty whether a greater one may have been visible when the observation began
+ * @param certainty whether a greater flush point may have been visible when the observation began
  */
 public record VisibleLength(long length, Certainty certainty) {
 
@@ -23,8 +23,8 @@ public record VisibleLength(long length, Certainty certainty) {
 
     /**
      * Applies the rule. Only the log or a continuous head raises the length. A commit needs every member, so any
-     * continuous member's durable flush point is an upper bound of what its chunk has committed. A restarted member
-     * may have an old disk and bounds nothing.
+     * continuous member's durable flush point is an upper bound of what its chunk has committed. A restarted member may
+     * have an old copy of its disk, so its answer gives no bound.
      *
      * @param loggedFlushPoint the length in a linearizable chunk list
      * @param openChunkViews for every open chunk of that list, the answers of its members in pipeline order, head

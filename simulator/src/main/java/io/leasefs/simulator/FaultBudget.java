@@ -1,6 +1,9 @@
 package io.leasefs.simulator;
 
+import com.google.common.collect.Iterators;
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedLogGroup;
@@ -8,32 +11,76 @@ import io.leasefs.testkit.servers.SimulatedLogMember;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Limits the faults that destroy synced data to what P1 allows: any two chunk servers at any moment, or one different
- * packet on each of three, and never a majority of the metadata servers. Other faults are unlimited, offline disks included.
+ * packet on each of three, and never a majority of the metadata servers. Wiped servers cease to count once repair has
+ * replaced their replicas. Other faults are unlimited, offline disks and failed syncs included.
  */
 final class FaultBudget {
+    private final SimulatedCluster cluster;
     private final SimulatedLogGroup logGroup;
+
+    /** The damaged servers that count against the budget. */
+    private final Set<SimulatedChunkServer> chargedServers = new HashSet<>();
+
+    /** The storage ids that the charged servers had when they were last damaged. */
+    private final Set<Long> chargedStorageIds = new HashSet<>();
+
     private final Set<SimulatedChunkServer> damagedServers = new HashSet<>();
     private final Set<SimulatedChunkServer> serversWithOutage = new HashSet<>();
 
     FaultBudget(SimulatedCluster cluster) {
+        this.cluster = cluster;
         logGroup = cluster.getLogGroup();
     }
 
     /** Returns whether {@code server} may be damaged now, and if so counts it as damaged. */
     boolean tryDamageServer(SimulatedChunkServer server) {
-        int damagedCount = damagedServers.size() + (damagedServers.contains(server) ? 0 : 1);
-        if (damagedCount < Protocols.REPLICA_COUNT) {
-            damagedServers.add(server);
+        if (isDamageRepaired()) {
+            chargedServers.clear();
+            chargedStorageIds.clear();
         }
-        return damagedCount < Protocols.REPLICA_COUNT;
+        boolean isAllowed = chargedServers.size() + (chargedServers.contains(server) ? 0 : 1) < Protocols.REPLICA_COUNT;
+        if (isAllowed) {
+            chargeServer(server);
+        }
+        return isAllowed;
     }
 
     /** Returns whether each of {@code servers} may lose a different packet now. That spends the whole budget. */
     boolean tryDamagePackets(List<SimulatedChunkServer> servers) {
-        return damagedServers.isEmpty() && damagedServers.addAll(servers);
+        if (!chargedServers.isEmpty()) {
+            return false;
+        }
+        servers.forEach(this::chargeServer);
+        return true;
+    }
+
+    private void chargeServer(SimulatedChunkServer server) {
+        chargedServers.add(server);
+        chargedStorageIds.add(server.getStorageId());
+        damagedServers.add(server);
+    }
+
+    /** Only a new storage id proves that a server has no latent damage. */
+    private boolean isDamageRepaired() {
+        return !chargedServers.isEmpty()
+                && chargedServers.stream()
+                        .allMatch(server -> server.isAlive() && !chargedStorageIds.contains(server.getStorageId()))
+                && Iterators.all(cluster.getCommittedState().getNamespace().iterateFiles(), this::isRepaired);
+    }
+
+    private boolean isRepaired(FileInode file) {
+        return file.getOpenChunks().stream()
+                        .flatMap(chunk -> chunk.getMemberStorageIdsList().stream())
+                        .noneMatch(chargedStorageIds::contains)
+                && IntStream.range(0, file.extents().getCount())
+                        .filter(index -> !file.extents().isEmpty(index))
+                        .allMatch(index -> cluster.listSealedReplicaHolders(new ChunkId(file.id(), index))
+                                        .size()
+                                == Protocols.REPLICA_COUNT);
     }
 
     void recordDiskOutage(SimulatedChunkServer server) {
@@ -46,6 +93,11 @@ final class FaultBudget {
 
     int countDamagedServers() {
         return damagedServers.size();
+    }
+
+    /** Returns whether {@code server} still counts as damaged, so that a further loss on it is within the budget. */
+    boolean isCharged(SimulatedChunkServer server) {
+        return chargedServers.contains(server);
     }
 
     boolean isDamaged(SimulatedChunkServer server) {

@@ -185,7 +185,14 @@ final class FaultInjector {
                 yield startDiskOutage(server, scheduler.drawElement(server.getDisks()));
             }
             case DISK_STALL, DISK_FULL -> degradeDisk(kind, (SimulatedChunkServer) node, duration);
-            case FAILED_SYNC, BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
+            case FAILED_SYNC -> {
+                var server = (SimulatedChunkServer) node;
+                scheduler
+                        .drawElement(server.getDisks())
+                        .failNextSyncs(1 + scheduler.getRandom().nextInt(2));
+                yield server::startProcess;
+            }
+            case BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
                 var server = (SimulatedChunkServer) node;
                 yield damageDisk(kind, server, scheduler.drawElement(server.getDisks()));
             }
@@ -221,16 +228,20 @@ final class FaultInjector {
             statistics.countEvent("faults refused by the budget");
             return () -> {};
         }
+        if (budget.countDamagedServers() >= Protocols.REPLICA_COUNT) {
+            statistics.countEvent("faults with three or more damaged servers");
+        }
         switch (kind) {
             case DISK_REMOVAL -> disk.wipeDisk();
-            case FAILED_SYNC -> disk.failNextSyncs(1 + scheduler.getRandom().nextInt(2));
+
             case BIT_ROT -> flipReplicaBits(disk);
             case DISK_FAILURE -> disk.setFailed(true);
             case DISK_WIPE -> replaceDisks(server, scheduler.drawChance(0.7) ? server.getDisks() : List.of(disk));
             default -> rollBackDisks(server);
         }
         return () -> {
-            if (disk.needsReplacement()) {
+            // If the server was wiped and repaired meanwhile, its disk is only offline through a later fault.
+            if (disk.needsReplacement() && budget.isCharged(server)) {
                 replaceDisks(server, List.of(disk));
             }
             server.startProcess();

@@ -65,7 +65,7 @@ final class FaultSequences {
 
     /**
      * Leaves a rolled-back replica as the only one of an open chunk that answers, while its writer is gone and the
-     * other members stay away, often for long enough to be declared dead.
+     * other members stay down, often for long enough to be declared dead.
      */
     void isolateOldReplica() {
         List<FileInode> files = cluster.listFilesWithOpenChunks();

@@ -75,7 +75,7 @@ final class LivenessChecker {
                 () -> Optional.of("rebalancing has not ended")
                         .filter(_ ->
                                 cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() != 0));
-        waitUntilAbsent("replication", () -> inspector.findDeviation(workload.getBudget()::hadDiskOutage));
+        waitUntilAbsent("replication", inspector::findDeviation);
         cluster.checkMembersAgree();
         workload.getNamespaceChecker().checkLateEffects();
         checkBuffersReleased();

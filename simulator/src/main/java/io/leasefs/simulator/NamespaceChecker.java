@@ -26,9 +26,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P2: namespace calls are linearizable and take effect at most once. The commit order is the witness, so the check
- * needs no search: an edit must return what the {@link NamespaceModel} got for a request that the call itself sent,
- * and a read must match a version of the model between its start and its end.
+ * P2: namespace calls are linearizable and take effect at most once. The commit order is the linearization order, so
+ * the check needs no search: an edit must return what the {@link NamespaceModel} got for a request that the call itself
+ * sent, and a read must match a version of the model between its start and its end.
  */
 final class NamespaceChecker {
     static final String NAME = "P2-linearizable-namespace";

@@ -2,6 +2,7 @@ package io.leasefs.simulator;
 
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -91,6 +92,9 @@ public final class RandomizedRun {
     private ClusterOptions drawOptions() {
         int chunkServerCount = random.nextInt(3, 9);
         Duration deadServerTimeout = Duration.ofMillis(random.nextInt(2_000, 10_000));
+        // The simulated disks are too large for the default mode to write behind.
+        CompactionMode compactionMode =
+                deadServerTimeout.toMillis() % 4 == 0 ? CompactionMode.EAGER : CompactionMode.LAZY;
         return new ClusterOptions(
                 scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5)),
                 chunkServerCount,
@@ -108,7 +112,9 @@ public final class RandomizedRun {
                         scheduler.drawElement(List.of(1L << 20, 64L << 20)),
                         scheduler.drawElement(List.of(256L << 10, 128L << 20)),
                         scheduler.drawLogUniform(32 << 10, 1 << 20),
-                        scheduler.drawElement(List.of(1, 4, 16_384))),
+                        scheduler.drawElement(List.of(1, 4, 16_384)),
+                        compactionMode,
+                        ChunkServerSettings.DEFAULT.heapBytes()),
                 scheduler.drawElement(List.of(StoreType.values())));
     }
 

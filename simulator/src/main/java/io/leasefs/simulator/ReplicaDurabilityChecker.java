@@ -101,6 +101,9 @@ final class ReplicaDurabilityChecker {
             command.getCopiesList()
                     .forEach(copy -> getHistory(copy.getFileId(), copy.getChunkIndex()).hasCopyCommand = true);
             for (DeleteReplica deletion : command.getDeletesList()) {
+                if (deletion.getReported().getIsDuplicate()) {
+                    continue;
+                }
                 ReplicaHistory history = getHistory(deletion.getFileId(), deletion.getChunkIndex());
                 history.hasDeleteCommand |= command.getTerm().getTerm() >= acceptedTerm;
                 history.hasSupersededDeleteCommand |= command.getTerm().getTerm() < acceptedTerm;
@@ -169,7 +172,8 @@ final class ReplicaDurabilityChecker {
         Progress acknowledged = history.acknowledged;
         if (acknowledged != null
                 && !history.hasCopyCommand
-                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)) {
+                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)
+                && !isDisplacedAfterDeletion(report, acknowledged)) {
             throw new InvariantViolation(
                     NAME,
                     "%s has undamaged disks and acknowledged %s of chunk %s, but holds %s"
@@ -179,6 +183,13 @@ final class ReplicaDurabilityChecker {
                                     chunkId,
                                     Envelope.formatMessage(report.getDurable())));
         }
+    }
+
+    /** The fence of a deleted file can give the empty replica of an earlier attempt the highest version, so that it becomes the primary. */
+    private static boolean isDisplacedAfterDeletion(ReplicaReport report, Progress acknowledged) {
+        return report.getVersion() == Long.MAX_VALUE
+                && report.getDuplicates().getReplicasList().stream()
+                        .anyMatch(duplicate -> PacketSequence.includesProgress(duplicate.getDurable(), acknowledged));
     }
 
     private void checkPresence(ChunkId chunkId, ReplicaHistory history, boolean isPresent) {

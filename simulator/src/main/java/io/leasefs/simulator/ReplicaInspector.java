@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the replicas on the chunk servers with the committed files, without asking a metadata server. */
@@ -48,11 +47,6 @@ public final class ReplicaInspector {
 
     /** Describes a deviation from three intact replicas of every nonempty chunk and no other replica. */
     public Optional<String> findDeviation() {
-        return findDeviation(_ -> false);
-    }
-
-    /** @param hadDiskOutage selects the servers on which a creation may have failed. They find its file at the next start. */
-    Optional<String> findDeviation(Predicate<SimulatedChunkServer> hadDiskOutage) {
         var liveChunkIds = new TreeSet<ChunkId>();
         for (FileInode file : cluster.listFiles()) {
             for (int chunkIndex = 0; chunkIndex < file.chunkCount(); chunkIndex++) {
@@ -76,7 +70,6 @@ public final class ReplicaInspector {
             }
             if (cluster.getOptions().storeType() == StoreType.FILE
                     && !server.isDestroyed()
-                    && !hadDiskOutage.test(server)
                     && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }

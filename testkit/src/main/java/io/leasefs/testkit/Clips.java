@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Encodes and decodes clips with the installed ffmpeg. Arguments are separated by single spaces. */
 public final class Clips {
@@ -30,6 +31,14 @@ public final class Clips {
 
     public static byte[] encodeClip(int seconds, String outputOptions) throws IOException, InterruptedException {
         return runFfmpeg(SOURCE + " -t " + seconds + outputOptions + " -");
+    }
+
+    /** Returns the offset of each video frame in MPEG-TS, in which ffmpeg gives the video the PID 0x100. */
+    public static List<Integer> findVideoFrames(byte[] clip) {
+        return IntStream.iterate(0, offset -> offset < clip.length, offset -> offset + 188)
+                .filter(offset -> ByteBuffer.wrap(clip).getShort(offset + 1) == 0x4100)
+                .boxed()
+                .toList();
     }
 
     /** Returns the offset of the fragment with the given index in an MP4. */
@@ -60,7 +69,7 @@ public final class Clips {
                 .toList();
     }
 
-    private static byte[] runFfmpeg(String arguments) throws IOException, InterruptedException {
+    public static byte[] runFfmpeg(String arguments) throws IOException, InterruptedException {
         Path errorFile = Files.createTempFile("ffmpeg", ".log");
         try {
             Process process = createProcessBuilder(arguments)

@@ -197,7 +197,7 @@ final class SimulatedConnection implements Connection<Message> {
     }
 
     private void queueFrame(Frame frame) {
-        frame.arrivalNanos = scheduler.getNanoTime() + network.drawLatencyNanos();
+        frame.arrivalNanos = host.occupyLink(frame.payload.length) + network.drawLatencyNanos();
         outboundFrames.add(frame);
         outboundByteCount += frame.byteCount;
         isWritable &= outboundByteCount < network.getHighWatermarkBytes();

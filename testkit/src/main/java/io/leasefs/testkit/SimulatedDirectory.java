@@ -68,6 +68,18 @@ final class SimulatedDirectory {
         }
     }
 
+    /** Removes the files of this tree that were never synced, although their names may be durable. */
+    void removeUnsyncedFiles() {
+        for (Map<String, Inode> entries : List.of(cachedEntries, durableEntries)) {
+            entries.values().removeIf(inode -> inode instanceof SimulatedFile file && !file.wasSynced());
+        }
+        for (Inode inode : cachedEntries.values()) {
+            if (inode instanceof Subdirectory(SimulatedDirectory directory)) {
+                directory.removeUnsyncedFiles();
+            }
+        }
+    }
+
     /** Returns a fully synced copy of this tree. */
     SimulatedDirectory copyTree() {
         var copy = new SimulatedDirectory();

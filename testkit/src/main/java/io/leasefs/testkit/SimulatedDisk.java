@@ -52,6 +52,7 @@ public final class SimulatedDisk {
     private long busyEndNanos;
     private long stallEndNanos;
     private int failingSyncCount;
+    private boolean hasJournal = true;
     private boolean isFull;
     private boolean isFailed;
     private Function<String, @Nullable IOException> openFault = _ -> null;
@@ -88,7 +89,15 @@ public final class SimulatedDisk {
     /** Drops the page cache, and keeps a random part of the unsynced changes. */
     public void losePower() {
         root.losePower(scheduler.getRandom());
+        if (!hasJournal) {
+            root.removeUnsyncedFiles();
+        }
         recountUsedBytes();
+    }
+
+    /** Makes a power loss remove every file that was never synced, because a directory sync does not write its inode. */
+    public void disableJournal() {
+        hasJournal = false;
     }
 
     public void setLatency(Duration minimum, Duration maximum) {

@@ -19,6 +19,7 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
     private int cachedSize;
     private byte[] durableBytes = {};
     private int durableSize;
+    private boolean wasSynced;
 
     int getSize() {
         return cachedSize;
@@ -46,7 +47,12 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
         }
     }
 
+    boolean wasSynced() {
+        return wasSynced;
+    }
+
     void sync() {
+        wasSynced = true;
         dirtyRanges.forEach(range -> persistRange(range.start, range.end));
         dirtyRanges.clear();
         setDurableSize(cachedSize);

@@ -14,6 +14,8 @@ public final class SimulatedHost {
     private final int index;
     private @Nullable SimulatedProcess process;
     private boolean isPowered = true;
+    private double nanosPerPayloadByte;
+    private long linkBusyEndNanos;
     private long wallClockOffsetMillis = INITIAL_WALL_CLOCK_MILLIS;
 
     SimulatedHost(SimulatedNetwork network, String name, int index) {
@@ -28,6 +30,18 @@ public final class SimulatedHost {
 
     public String getAddress() {
         return name + ":7000";
+    }
+
+    /** Limits the payload bytes that this host sends. A message without a payload waits only for its own connection. */
+    public void setLinkRate(double bytesPerSecond) {
+        nanosPerPayloadByte = 1e9 / bytesPerSecond;
+    }
+
+    /** Queues {@code payloadLength} bytes at the link, and returns when they have left. */
+    long occupyLink(int payloadLength) {
+        long nowNanos = network.getScheduler().getNanoTime();
+        linkBusyEndNanos = Math.max(linkBusyEndNanos, nowNanos) + (long) (payloadLength * nanosPerPayloadByte);
+        return payloadLength == 0 ? nowNanos : linkBusyEndNanos;
     }
 
     /** Powers the host on and starts a process without any state. */

@@ -38,7 +38,7 @@ public abstract class SimulatedNode {
         host.cutPower();
     }
 
-    /** Cuts the power for good. */
+    /** Cuts the power permanently. */
     public final void destroyHost() {
         cutPower();
         isDestroyed = true;

@@ -1,6 +1,7 @@
 package io.leasefs.testkit;
 
 import com.google.protobuf.Message;
+import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -54,6 +55,10 @@ public final class SimulatedProcess implements Network {
 
     public boolean isPaused() {
         return isPaused;
+    }
+
+    public List<AttachedDisk> attachDisks(List<SimulatedDisk> disks) {
+        return disks.stream().map(disk -> disk.attachDisk(this)).toList();
     }
 
     /** Creates a loop. Its monotonic clock has the process's random origin, which may be negative. */

@@ -36,7 +36,7 @@ public record AgingBenchmark(
                 chunkBytes);
     }
 
-    /** The first period is the first half of the first fill, in which the disk is never full. */
+    /** The first period is the start of the first fill, in which the store writes as it does on an empty disk. */
     public AgingReport runBenchmark() throws IOException {
         ModelledServer server = ModelledServer.formatServer(capacityBytes, compactionMode, seed);
         var retention = new ModelledRetention(server.loop(), pattern, (long) (liveFraction * capacityBytes));
@@ -52,8 +52,13 @@ public record AgingBenchmark(
         Duration fillTime = Duration.ofMillis(capacityBytes * 1000 / ModelledFeeds.BYTES_PER_SECOND);
         List<Period> periods = new ArrayList<>();
         for (int index = 0; index <= fillCount; index++) {
-            periods.add(
-                    measurePeriod(server, feeds, retention, scrubber, index < 2 ? fillTime.dividedBy(2) : fillTime));
+            int tenthCount = index == 0 ? 3 : index == 1 ? 7 : 10;
+            periods.add(measurePeriod(
+                    server,
+                    feeds,
+                    retention,
+                    scrubber,
+                    fillTime.multipliedBy(tenthCount).dividedBy(10)));
         }
         return new AgingReport(pattern, periods, scrubber.getErrors());
     }

@@ -50,7 +50,7 @@ final class HardDiskQueue {
     }
 
     /**
-     * A task cannot block in simulated time. The scheduler therefore gets an empty one in its stead, which runs when the
+     * A task cannot block in simulated time. The scheduler therefore gets an empty task instead, which runs when the
      * requests of the real one have ended. The scheduler starts the tasks of one class in order.
      */
     private final class TaskClass {

@@ -21,8 +21,10 @@ final class ModelledRetention {
     /** A chunk expires with its file, which was closed up to an hour later. The mean lifetime is 24 days. */
     private static final double FILE_DURATION_FRACTION = 1.0 / (24 * 24);
 
-    /** Below 1, so that the live bytes reach their target within 3 fills. */
+    /** This factor is below 1, so that the live bytes reach their target within 3 fills. */
     private static final double RANDOM_RATE_FACTOR = 0.95;
+
+    private static final int ORDERED_FILL_COUNT = 3;
 
     record LiveReplica(SealedReplica replica, long lengthBytes) {}
 
@@ -32,6 +34,7 @@ final class ModelledRetention {
     private final List<LiveReplica> randomCandidates = new ArrayList<>();
     private final Set<LiveReplica> liveReplicas = new LinkedHashSet<>();
     private double dueBytes;
+    private long addedBytes;
     private long liveBytes;
     private long replicaCount;
     private int longLivedIndex;
@@ -67,6 +70,13 @@ final class ModelledRetention {
             case MIXED -> scheduleDeletion(live, drawUnitCount() / MEAN_UNIT_COUNT);
             case RANDOM -> deleteRandomReplicas(live, lengthBytes * RANDOM_RATE_FACTOR * liveBytes / targetBytes);
             case SUDDEN -> deleteRandomReplicas(live, 0);
+            case SHIFTING -> {
+                addedBytes += lengthBytes;
+                while (addedBytes < ORDERED_FILL_COUNT * targetBytes && liveBytes > targetBytes) {
+                    deleteReplica(randomCandidates.removeFirst());
+                }
+                deleteRandomReplicas(live, 0);
+            }
         }
     }
 

@@ -1,5 +1,8 @@
 package io.leasefs.benchmarks.aging;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -16,11 +19,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file system in memory that charges its requests to a {@link HardDiskQueue}, and has no page cache for reads. It
+ * A file system in memory that charges its requests to a {@link HardDiskQueue}, and caches reads only on request. It
  * can hold terabytes, because it may discard packets. A read leaves the discarded ranges of its target unchanged.
  */
 final class SparseDisk implements Disk {
-    /** The data, the file system's journal and the cache flush. */
+    /** A sync costs one operation each for the data, the file system's journal and the cache flush. */
     private static final int OPERATIONS_PER_SYNC = 3;
 
     /** The blocks of a directory that has grown over years are not adjacent. */
@@ -49,6 +52,7 @@ final class SparseDisk implements Disk {
     private final long capacityBytes;
     private HardDiskQueue queue;
     private KeptContent keptContent = KeptContent.METADATA;
+    private @Nullable Map<SparseFile, RangeSet<Long>> cachedRanges;
     private long usedBytes;
     private long writtenBytes;
     private long readBytes;
@@ -64,6 +68,11 @@ final class SparseDisk implements Disk {
 
     void setKeptContent(KeptContent keptContent) {
         this.keptContent = keptContent;
+    }
+
+    /** Starts with an empty page cache, or ends caching. A read of bytes that were read since then takes no time. */
+    void setCachingReads(boolean isCaching) {
+        cachedRanges = isCaching ? new HashMap<>() : null;
     }
 
     long getWrittenBytes() {
@@ -206,8 +215,16 @@ final class SparseDisk implements Disk {
                         }
                     });
             target.position(target.position() + length);
-            readBytes += length;
-            queue.addRequest(1, length);
+            RangeSet<Long> cache =
+                    cachedRanges == null ? null : cachedRanges.computeIfAbsent(file, _ -> TreeRangeSet.create());
+            Range<Long> range = Range.closedOpen(position, position + length);
+            if (cache == null || !cache.encloses(range)) {
+                readBytes += length;
+                queue.addRequest(1, length);
+            }
+            if (cache != null) {
+                cache.add(range);
+            }
         }
 
         @Override
@@ -230,7 +247,7 @@ final class SparseDisk implements Disk {
             resizeFile(Math.min(file.sizeBytes, sizeBytes));
         }
 
-        /** An uncached write has paid the operation for its data. */
+        /** An uncached write has already been charged the operation for its data. */
         @Override
         public void sync() {
             chargeUnsyncedBytes(isUncached ? OPERATIONS_PER_SYNC - 1 : OPERATIONS_PER_SYNC);

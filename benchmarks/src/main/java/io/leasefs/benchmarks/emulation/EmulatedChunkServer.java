@@ -53,7 +53,7 @@ final class EmulatedChunkServer {
     final EmulatedInventory inventory;
     final CommandObserver observer;
     private final ChunkServerRecord registration;
-    private final long capacityBytes;
+    private long capacityBytes;
     private final List<EmulatedReportConnection> connections;
     private final Set<LeaseId> activeLeases = new LinkedHashSet<>();
     private long reportedFlushPoint = SyntheticNamespace.OPEN_FILE_LENGTH;
@@ -99,6 +99,11 @@ final class EmulatedChunkServer {
             }
         }
         inventory.putReplica(replica.build());
+    }
+
+    /** Makes the server report no space, so that the leader places no new replica on it. */
+    void clearCapacity() {
+        capacityBytes = 0;
     }
 
     void start() {
@@ -265,10 +270,11 @@ final class EmulatedChunkServer {
 
     private ServerUsage describeUsage() {
         long replicaCount = inventory.getReplicaCount();
+        long usedBytes = Math.min(capacityBytes, replicaCount * CHUNK_BYTES);
         return ServerUsage.newBuilder()
                 .setCapacityBytes(capacityBytes)
-                .setUsedBytes(replicaCount * CHUNK_BYTES)
-                .setAvailableBytes(capacityBytes - replicaCount * CHUNK_BYTES)
+                .setUsedBytes(usedBytes)
+                .setAvailableBytes(capacityBytes - usedBytes)
                 .setReplicaCount(replicaCount)
                 .build();
     }

@@ -46,6 +46,11 @@ public final class EmulatedChunkServers implements AutoCloseable {
         }
     }
 
+    /** Makes all servers report no space, so that new chunks go to the real chunk servers of the same cluster. */
+    public void clearCapacity() {
+        runOnServers(0, servers.size(), EmulatedChunkServer::clearCapacity);
+    }
+
     /** Starts the servers from {@code startIndex} up to {@code endIndex}, exclusive. They reconnect until they are stopped. */
     public void startServers(int startIndex, int endIndex) {
         runOnServers(startIndex, endIndex, EmulatedChunkServer::start);

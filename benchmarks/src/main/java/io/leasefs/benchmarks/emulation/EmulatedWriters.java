@@ -1,9 +1,16 @@
 package io.leasefs.benchmarks.emulation;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Futures;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
+import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +33,26 @@ public final class EmulatedWriters implements AutoCloseable {
                     clients.createClient(),
                     SyntheticNamespace.getSessionId(leaseIndex),
                     ThreadLocalRandom.current().nextLong(RENEWAL_INTERVAL_MILLIS));
+        }
+    }
+
+    /** Counts the generated open files that are neither in recovery nor closed. */
+    public static long countHeldLeases(ClientConfig config) throws IOException {
+        try (var clients = new MetadataClients(config, 1)) {
+            MetadataClient client = clients.createClient();
+            ListDirectory.Builder request = ListDirectory.newBuilder().setPath(SyntheticNamespace.LIVE_PATH);
+            long leaseCount = 0;
+            DirectoryPage page;
+            do {
+                page = requireNonNull(Futures.getChecked(
+                                client.callLeader(MetadataRequest.newBuilder().setList(request)), IOException.class))
+                        .getListing();
+                for (InodeStatus file : page.getEntriesList()) {
+                    leaseCount += file.getIsOpen() && !file.getIsRecovering() ? 1 : 0;
+                    request.setStartAfterName(file.getName());
+                }
+            } while (page.getHasMore());
+            return leaseCount;
         }
     }
 

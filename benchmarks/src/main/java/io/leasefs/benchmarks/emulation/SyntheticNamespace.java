@@ -1,9 +1,9 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.cli.cluster.PortRange;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.wire.AddChunk;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class SyntheticNamespace {
 
     public static final int OPEN_CHUNKS_PER_FILE = 3;
     static final long FIRST_FILE_ID = 1024;
-    private static final String LIVE_PATH = "/live";
+    static final String LIVE_PATH = "/live";
     private static final int DAY_COUNT = 21;
     private static final int ARCHIVE_DAY_COUNT = 5;
     private static final int HOURS_PER_DAY = 24;

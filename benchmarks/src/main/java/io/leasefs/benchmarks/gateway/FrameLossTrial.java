@@ -145,7 +145,7 @@ public final class FrameLossTrial implements AutoCloseable {
                         "GATEWAY", cluster.getGateways().getFirst().getAddress(),
                         "SECOND_GATEWAY", cluster.getGateways().getLast().getAddress(),
                         "CA", cluster.getCredentials().getAuthorityFile().toString()));
-        // Lets it listen, and check both gateways.
+        // Gives HAProxy time to listen, and to check both gateways.
         if (startProcess(builder).waitFor(Duration.ofSeconds(2))) {
             throw new IOException("haproxy has exited; it must be installed, and " + configFile + " must exist");
         }

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * The course of a mass recovery, from polls of the leader's status. Times count from the death of the writers.
+ * The timeline of a mass recovery, from polls of the leader's status. Times count from the death of the writers.
  *
  * @param firstExpirySeconds the last poll before any file was in recovery
  * @param settledSeconds the first poll at which every file was closed

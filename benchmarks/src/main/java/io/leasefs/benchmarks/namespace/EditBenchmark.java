@@ -27,8 +27,9 @@ public final class EditBenchmark {
     }
 
     public EditReport runBenchmark(int editsPerSecond, LoadDriver driver) throws InterruptedException {
+        long startNanos = driver.startTime().waitForStart();
         load.startLoad(editsPerSecond, this::recordEdit);
-        Thread.sleep(driver.warmUpTime());
+        TimeUnit.NANOSECONDS.sleep(startNanos + driver.warmUpTime().toNanos() - System.nanoTime());
         Stream.of(allEdits, editsDuringImages, editsOfSecond).forEach(EditRecorder::takeSummary);
         long firstTerm = observer.getTerm();
         List<String> errors = new ArrayList<>();

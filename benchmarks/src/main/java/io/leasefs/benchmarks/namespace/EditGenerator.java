@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One client's share of an {@link EditLoad}. A file has at most one edit outstanding. Confined to the client's loop. */
 final class EditGenerator {
-    /** A rename of an existing file adds or removes it. */
+    /** A rename of an existing file adds or removes this suffix. */
     static final String RENAMED_SUFFIX = ".renamed-by-bench";
 
     /** The edits that became due meanwhile start together. Their latency includes that delay. */

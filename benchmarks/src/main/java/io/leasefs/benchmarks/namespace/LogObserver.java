@@ -1,10 +1,13 @@
 package io.leasefs.benchmarks.namespace;
 
+import io.leasefs.benchmarks.emulation.MetadataClients;
 import io.leasefs.benchmarks.store.LeaseFsStore;
-import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataServerStatus;
-import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,13 +33,15 @@ public final class LogObserver implements AutoCloseable {
             double longestCatchUpSeconds,
             boolean isCaughtUp) {}
 
-    private final LeaseFsClient client;
+    private final MetadataClients clients;
+    private final MetadataClient client;
     private final List<Server> servers;
     private final ScheduledExecutorService pollers;
     private volatile boolean isImageInProgress;
 
     public LogObserver(LeaseFsStore store) {
-        client = store.getBlockingClient();
+        clients = new MetadataClients(store.getConfig(), 1);
+        client = clients.createClient();
         servers =
                 store.getConfig().metadataAddresses().stream().map(Server::new).toList();
         pollers = Executors.newScheduledThreadPool(servers.size());
@@ -85,8 +90,17 @@ public final class LogObserver implements AutoCloseable {
     private void pollServer(Server server) {
         MetadataServerStatus status;
         try {
-            status = client.getServerStatus(server.address).getServer();
-        } catch (IOException _) {
+            // The whole status would delay the edits that are being measured.
+            MetadataRequest.Builder request = MetadataRequest.newBuilder()
+                    .setGetStatus(Empty.getDefaultInstance())
+                    .setIsServerStatusOnly(true);
+            status = client.callServer(server.address, request)
+                    .get()
+                    .getClusterStatus()
+                    .getServer();
+        } catch (InterruptedException _) {
+            return;
+        } catch (ExecutionException _) {
             status = MetadataServerStatus.getDefaultInstance();
         }
         synchronized (this) {
@@ -103,6 +117,7 @@ public final class LogObserver implements AutoCloseable {
     @Override
     public void close() {
         pollers.shutdownNow();
+        clients.close();
     }
 
     private static final class Server {

@@ -60,6 +60,7 @@ public final class CameraFeed implements AutoCloseable {
     private volatile long peakResidentBytes;
     private volatile long peakPrivateBytes;
     private volatile long longestWriteNanos;
+    private volatile long longestPauseNanos;
 
     /** Starts the recorder, and the camera once the recorder has opened its first file in the directory {@code /name}. */
     public CameraFeed(LocalCluster cluster, LeaseFsClient client, String name, Settings settings)
@@ -102,7 +103,7 @@ public final class CameraFeed implements AutoCloseable {
         Process standby = startProcess(createRecordCommand("standby-spool", "--take-over"));
         standbyInput = standby.getOutputStream();
         expectExit(recorder, 1);
-        // Nobody reads the pipe any more, and the camera must not block on it.
+        // No recorder reads the pipe any more, and the camera must not block on it.
         startProcess(new ProcessBuilder("cat").redirectInput(getPipeInput()).redirectOutput(Redirect.DISCARD));
         expectExit(startProcess(createRecordCommand("spool", "--drain")), 0);
         recorder = standby;
@@ -153,6 +154,11 @@ public final class CameraFeed implements AutoCloseable {
         return Duration.ofNanos(longestWriteNanos);
     }
 
+    /** Returns the longest time for which the camera sent nothing, as when its machine is overloaded. */
+    public Duration getLongestSourcePause() {
+        return Duration.ofNanos(longestPauseNanos);
+    }
+
     public String readLog() throws IOException {
         return Files.readString(directory.resolve("log"));
     }
@@ -166,10 +172,15 @@ public final class CameraFeed implements AutoCloseable {
     private void copyStream(InputStream camera) {
         byte[] buffer = new byte[64 << 10];
         try {
+            long lastWriteNanos = 0;
             for (int byteCount; (byteCount = camera.read(buffer)) > 0; ) {
                 long startNanos = System.nanoTime();
+                if (lastWriteNanos != 0) {
+                    longestPauseNanos = Math.max(longestPauseNanos, startNanos - lastWriteNanos);
+                }
                 pipe.write(buffer, 0, byteCount);
-                longestWriteNanos = Math.max(longestWriteNanos, System.nanoTime() - startNanos);
+                lastWriteNanos = System.nanoTime();
+                longestWriteNanos = Math.max(longestWriteNanos, lastWriteNanos - startNanos);
                 peakResidentBytes =
                         Math.max(peakResidentBytes, ProcessMonitor.readMemoryBytes(recorder.pid(), "VmRSS"));
                 peakPrivateBytes =

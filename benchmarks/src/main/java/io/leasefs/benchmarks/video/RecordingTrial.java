@@ -36,7 +36,7 @@ public record RecordingTrial(
         RESTART,
         /** SIGSTOP until the lease has expired. */
         EXPIRY,
-        /** A standby takes over. Both recorders store the frames that both received. Only MPEG-TS can be joined. */
+        /** A standby takes over, and the recorder's spool is drained. Only MPEG-TS can be joined. */
         TAKEOVER
     }
 
@@ -46,7 +46,8 @@ public record RecordingTrial(
             FrameCount frames,
             long peakResidentBytes,
             long peakPrivateBytes,
-            long longestInputWaitMillis) {}
+            long longestInputWaitMillis,
+            long longestSourcePauseMillis) {}
 
     public record Result(List<FeedResult> feeds, FrameCount total, List<String> errors) implements Report {
         @Override
@@ -141,7 +142,8 @@ public record RecordingTrial(
                 frames,
                 camera.getPeakResidentBytes(),
                 camera.getPeakPrivateBytes(),
-                camera.getLongestInputWait().toMillis());
+                camera.getLongestInputWait().toMillis(),
+                camera.getLongestSourcePause().toMillis());
     }
 
     private Duration getExpiryPause() {
@@ -156,8 +158,9 @@ public record RecordingTrial(
             FeedResult feed = getResult(result);
             feeds.add(feed);
             total = total.addCount(feed.frames());
-            if (feed.frames().lostFrames() > 0) {
-                errors.add("the %s feed with the event %s lost frames".formatted(feed.format(), feed.event()));
+            if (feed.frames().lostFrames() > 0 || feed.frames().duplicatedFrames() > 0) {
+                errors.add("the %s feed with the event %s lost or duplicated frames"
+                        .formatted(feed.format(), feed.event()));
             }
         }
         return new Result(feeds, total, errors);

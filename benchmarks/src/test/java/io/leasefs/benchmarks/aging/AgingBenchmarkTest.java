@@ -23,6 +23,8 @@ final class AgingBenchmarkTest {
 
         assertThat(periods).allMatch(period -> period.refusedFlushCount() == 0);
         assertThat(periods.getLast().liveFraction()).isBetween(0.85, 0.9);
+        assertThat(periods.getLast().flushWaits().p99Millis())
+                .isLessThan(1.25 * periods.getFirst().flushWaits().p99Millis());
         assertThat(periods.getLast().writeAmplification()).isBetween(1.0, maxAmplification);
     }
 }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #EXPIRY_DELAY}. Whatever withdraws access, such as a revocation or a rename, is a log entry, so it ends all
  * earlier grants within twice that delay, and no two clocks have to agree.
  *
- * <p>No grant can be renewed without a leader, so an expiry waits for one, for up to {@link #MAX_POSTPONEMENT}.
+ * <p>No grant can be renewed without a leader, so an expiry waits for one, for up to {@link #MAX_POSTPONEMENT}. After that
+ * time without a leader no read grant is honored, because this server may be cut off and may have missed a revocation.
  */
 public final class GrantVerifier {
     public static final Duration EXPIRY_DELAY = Duration.ofSeconds(30);
@@ -44,7 +45,7 @@ public final class GrantVerifier {
     private final GrantSigner signer;
     private volatile LogPosition minPosition;
     private @Nullable LogPosition latestPosition;
-    private long lastPositionNanos;
+    private volatile long lastPositionNanos;
     private boolean isExpiryScheduled;
 
     /** Creates a verifier that refuses grants from before {@code storedPosition} until it hears from a leader. */
@@ -52,6 +53,7 @@ public final class GrantVerifier {
         this.loop = loop;
         this.signer = signer;
         this.minPosition = storedPosition;
+        this.lastPositionNanos = loop.getNanoTime();
     }
 
     /** Records a leader's position. The age of the first one is unknown, so it takes effect at once. */
@@ -65,7 +67,14 @@ public final class GrantVerifier {
     }
 
     public @Nullable Failure findRefusal(ReadRequest request) {
-        return findRefusal(request.getGrant(), Scope.READ, request.getFileId());
+        Failure refusal = findRefusal(request.getGrant(), Scope.READ, request.getFileId());
+        return refusal == null && loop.getNanoTime() - lastPositionNanos >= MAX_POSTPONEMENT.toNanos()
+                ? LeaseFsException.createFailure(
+                        ErrorCode.GRANT_EXPIRED,
+                        "the server has not heard from a leader for %d s, and cannot tell whether the grant for file %d was revoked",
+                        MAX_POSTPONEMENT.toSeconds(),
+                        request.getFileId())
+                : refusal;
     }
 
     /** A chunk can stay open for hours, and a query reveals only its progress, so a grant of any age permits it. */

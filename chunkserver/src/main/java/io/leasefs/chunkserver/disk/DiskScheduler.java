@@ -25,7 +25,10 @@ public final class DiskScheduler {
 
     private static final long TARGET_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** The limit grows by one after this many times its value of fast slices, each with others waiting. */
+    /**
+     * The concurrency limit grows by one once the number of fast slices that had others waiting reaches this multiple
+     * of the limit.
+     */
     private static final int FAST_ROUNDS_PER_INCREASE = 8;
 
     private static final int READS_PER_BACKGROUND_SLICE = 2;

@@ -3,7 +3,7 @@ package io.leasefs.chunkserver.disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
-/** A view of a loop whose timers can be stopped for good, which ends all periodic work that was started on it. */
+/** A view of a loop whose timers can be stopped permanently, which ends all periodic work that was started on it. */
 public final class StoppableLoop implements EventLoop {
     private final EventLoop loop;
     private boolean isStopped;

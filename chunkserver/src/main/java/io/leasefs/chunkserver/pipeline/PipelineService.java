@@ -99,7 +99,10 @@ public final class PipelineService {
     public List<LeaseId> drainActiveLeases() {
         List<LeaseId> leases = activeLeases;
         activeLeases = new ArrayList<>();
-        activityPeriod++;
+        if (++activityPeriod % 2 == 0) {
+            // A writer's suspicion expires unless the report is repeated.
+            publishDelays();
+        }
         return leases;
     }
 

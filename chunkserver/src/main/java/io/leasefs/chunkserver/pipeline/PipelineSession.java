@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One accepted pipeline connection, from a writer, a reader or an upstream server. */
 final class PipelineSession implements ConnectionListener<PipelineRequest> {
-    /** Across all connections of the server. */
+    /** This limit applies to all connections of the server together. */
     private static final int MAX_STREAM_COUNT = 1 << 17;
 
     /** A peer that leaves this many responses above the send queue's high watermark is disconnected. */

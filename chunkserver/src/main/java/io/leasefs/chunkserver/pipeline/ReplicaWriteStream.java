@@ -36,7 +36,10 @@ import org.slf4j.LoggerFactory;
 final class ReplicaWriteStream implements SessionStream, AppendListener, WriteStream.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriteStream.class);
 
-    /** Above three members with the longest host names. A stream retains its request. */
+    /**
+     * This limit exceeds a request with three members of the longest host names. It is needed because a stream retains
+     * its request.
+     */
     private static final int MAX_CREATE_BYTES = 1280;
 
     private record PendingAppend(Progress progress, int byteCount, long arrivalNanoTime) {}

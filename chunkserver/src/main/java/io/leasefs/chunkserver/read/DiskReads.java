@@ -23,15 +23,18 @@ import org.jspecify.annotations.Nullable;
  * A request with {@code may_refuse} is refused when its disk is slow or its queue does not move. Thread-safe.
  */
 final class DiskReads {
-    /** Leaves another replica the same time again, within 300 ms. */
+    /**
+     * After a refusal at this time, the reader can wait equally long for another replica and still finish within 300
+     * ms.
+     */
     private static final long MAX_STALL_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
-    /** A hard disk then transfers for 89% of its time. */
+    /** With reads of this size, a hard disk spends 89% of its time transferring data. */
     private static final int MAX_MERGED_BYTES = 8 << 20;
 
-    /** What a flush may have to wait for: 20 ms of a hard disk. */
+    /** The longest read that a flush may have to wait for. It takes a hard disk 20 ms. */
     private static final int MAX_MERGED_BYTES_BESIDE_WRITES = 2 << 20;
 
     /** One request, whose result completes on {@code loop}. */

@@ -90,9 +90,24 @@ public final class ReadService {
                     Protocols.MAX_READ_BYTES);
         }
         StoredReplica replica = findReplica(request);
-        if (replica == null) {
+        CompletableFuture<ByteBuf> result = replica == null ? null : readReplica(loop, replica, request);
+        for (StoredReplica duplicate :
+                table.listDuplicates(new ChunkId(request.getFileId(), request.getChunkIndex()))) {
+            // A sealed replica matches every pipeline id, but a sealed duplicate may be from lost metadata.
+            if (matchesRequest(duplicate, request)
+                    && (duplicate instanceof UnsealedReplica || duplicate.getVersion() == request.getVersion())) {
+                result = result == null
+                        ? readReplica(loop, duplicate, request)
+                        : result.exceptionallyCompose(_ -> readReplica(loop, duplicate, request));
+            }
+        }
+        if (result == null) {
             throw createUnavailable(request);
         }
+        return result;
+    }
+
+    private CompletableFuture<ByteBuf> readReplica(EventLoop loop, StoredReplica replica, ReadRequest request) {
         return diskReads
                 .submitRead(loop, volumes.getVolume(replica), replica, request)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(

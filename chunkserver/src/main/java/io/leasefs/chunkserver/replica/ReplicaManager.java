@@ -22,9 +22,9 @@ import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.SealReplica;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,16 +43,6 @@ public final class ReplicaManager {
     private static final int RETURNED_REPLICAS_PER_STEP = 512;
     private static final long RETURN_STEP_INTERVAL_NANOS = 4_000_000;
 
-    /** An interrupted replacement or a returning disk leaves two replicas of one chunk. The greater in this order is kept. */
-    private static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
-                    replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
-            .thenComparingLong(StoredReplica::getVersion)
-            .thenComparingLong(replica -> getDurable(replica).getEndOffset())
-            .thenComparingLong(replica -> getDurable(replica).getFlushPoint())
-            .thenComparingLong(replica -> replica instanceof UnsealedReplica unsealed
-                    ? unsealed.getHeader().attempt()
-                    : 0);
-
     private final EventLoop loop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
@@ -63,7 +53,7 @@ public final class ReplicaManager {
         this.volumes = volumes;
         this.table = table;
         this.operations = new ChunkOperationQueue(loop);
-        inventory.forEach(this::addLoadedReplica);
+        table.loadSealedReplicas(inventory).forEach(this::addLoadedReplica);
         volumes.addChangeListener(this::dropReplicasIfFailed);
         volumes.setReturnListener(this::addReturnedReplicas);
     }
@@ -136,10 +126,13 @@ public final class ReplicaManager {
         });
     }
 
-    /** Deletes a replica if it matches, and reports the chunk in any case. Never fails. */
+    /** Deletes the replica that {@code command} names. Never fails. */
     public CompletableFuture<Void> deleteReplica(DeleteReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
+            if (command.getReported().getIsDuplicate()) {
+                return deleteDuplicate(chunkId, command.getReported());
+            }
             StoredReplica replica = table.findReplica(chunkId);
             OpenReplica open = table.findOpenReplica(chunkId);
             boolean matches = command.getPipelineId() == PipelineIds.ANY_REPLICA
@@ -148,12 +141,18 @@ public final class ReplicaManager {
                 table.publishChange(chunkId);
                 return completedFuture(null);
             }
-            return discardReplica(replica, "was deleted");
+            if (!command.hasReported() || Duplicates.matchesReport(replica, command.getReported())) {
+                return discardReplica(replica, "was deleted");
+            }
+            terminateStream(chunkId, createRemovalFailure(chunkId, "was deleted"));
+            CompletableFuture<Void> demotion = addDuplicate(replica);
+            table.removeReplica(chunkId);
+            return demotion;
         });
     }
 
     /**
-     * Replaces the chunk's replica, if any, with a complete copy. The copy is sealed to {@code extent} if its pipeline
+     * Makes a complete copy the chunk's primary replica. The copy is sealed to {@code extent} if its pipeline
      * id is {@link PipelineIds#SEALED_COPY}, and fenced otherwise. After a failure the table is unchanged, and the caller deletes the copy.
      */
     public CompletableFuture<Void> installCopy(UnsealedReplica copy, Progress extent) {
@@ -176,11 +175,6 @@ public final class ReplicaManager {
         });
     }
 
-    /** Returns whether the table has a replica of the chunk, or an offline disk may return with one. */
-    public boolean mayHoldReplica(ChunkId chunkId) {
-        return table.findReplica(chunkId) != null || volumes.hasOfflineDisk();
-    }
-
     /** Handles damage that a read found. Has no effect if {@code replica} was deleted, sealed or replaced since. */
     public void reportDamage(StoredReplica replica, IOException cause) {
         CompletableFuture<Void> handled = operations.submitOperation(
@@ -200,7 +194,7 @@ public final class ReplicaManager {
             return completedFuture(null);
         }
         if (open.getStored().getDamage() != null) {
-            // Every read of the known damage arrives here. Only a fence needs the exact extents.
+            // Every read that hits the known damage calls this method again. Only a fence needs the exact extents.
             open.isVerified = false;
             return completedFuture(null);
         }
@@ -307,6 +301,13 @@ public final class ReplicaManager {
     private CompletableFuture<Void> sealOrMarkStale(OpenReplica replica, SealReplica command) {
         UnsealedReplica stored = replica.getStored();
         Progress durable = stored.getDurable();
+        if (command.hasReportedEndOffset()
+                && stored.getHeader().isFenced()
+                && durable.getEndOffset() > Math.max(command.getEndOffset(), command.getReportedEndOffset())) {
+            // The leader has not seen the bytes that the seal would cut, and a later chunk may need them.
+            table.publishChange(stored.getChunkId());
+            return completedFuture(null);
+        }
         boolean isCurrent = isInTable(stored)
                 && !stored.isFailed()
                 && stored.getVersion() == command.getVersion()
@@ -339,13 +340,44 @@ public final class ReplicaManager {
         if (volume.isFailed()) {
             return failedFuture(LeaseFsException.fromFailure(createVolumeFailure(volume)));
         }
-        ChunkId chunkId = replacement.getChunkId();
+        return makePrimary(replacement);
+    }
+
+    private CompletableFuture<Void> makePrimary(StoredReplica replica) {
+        ChunkId chunkId = replica.getChunkId();
         StoredReplica existing = table.findReplica(chunkId);
-        terminateStream(chunkId, createRemovalFailure(chunkId, "was replaced by a copy"));
-        putReplica(replacement);
-        return existing == null
-                ? completedFuture(null)
-                : volumes.getVolume(existing).deleteReplica(existing);
+        terminateStream(chunkId, createRemovalFailure(chunkId, "was displaced by another replica"));
+        CompletableFuture<Void> demotion = existing == null ? completedFuture(null) : demoteReplica(existing, replica);
+        switch (replica) {
+            case SealedReplica sealed -> table.putSealedReplica(sealed);
+            case UnsealedReplica unsealed ->
+                table.putOpenReplica(new OpenReplica(unsealed, volumes.getVolume(unsealed), false));
+        }
+        return demotion;
+    }
+
+    private CompletableFuture<Void> demoteReplica(StoredReplica replica, StoredReplica primary) {
+        return Duplicates.isRedundant(replica, primary)
+                ? volumes.getVolume(replica).deleteReplica(replica)
+                : addDuplicate(replica);
+    }
+
+    /** Queued appends may still extend {@code replica}, so it is reported again after them. */
+    private CompletableFuture<Void> addDuplicate(StoredReplica replica) {
+        table.addDuplicate(replica);
+        return replica instanceof UnsealedReplica unsealed
+                ? unsealed.stopAppends().thenRun(() -> table.publishChange(replica.getChunkId()))
+                : completedFuture(null);
+    }
+
+    private CompletableFuture<Void> deleteDuplicate(ChunkId chunkId, ReplicaReport report) {
+        for (StoredReplica duplicate : table.listDuplicates(chunkId)) {
+            if (Duplicates.matchesReport(duplicate, report)) {
+                table.removeDuplicate(duplicate);
+                return volumes.getVolume(duplicate).deleteReplica(duplicate);
+            }
+        }
+        return completedFuture(null);
     }
 
     /** A replica whose deletion is interrupted is reported again after the next start. */
@@ -378,24 +410,11 @@ public final class ReplicaManager {
 
     private void addLoadedReplica(StoredReplica replica) {
         StoredReplica existing = table.findReplica(replica.getChunkId());
-        if (existing == null) {
-            putReplica(replica);
-            return;
-        }
-        boolean isPreferred = PREFERENCE.compare(replica, existing) > 0;
-        if (isPreferred) {
-            terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), "was superseded"));
-            putReplica(replica);
-        }
-        StoredReplica superseded = isPreferred ? existing : replica;
-        DiskTasks.handleCompletion(loop, volumes.getVolume(superseded).deleteReplica(superseded), () -> {});
-    }
-
-    private void putReplica(StoredReplica replica) {
-        switch (replica) {
-            case SealedReplica sealed -> table.putSealedReplica(sealed);
-            case UnsealedReplica unsealed ->
-                table.putOpenReplica(new OpenReplica(unsealed, volumes.getVolume(unsealed), false));
+        CompletableFuture<Void> demotion = existing == null || Duplicates.PREFERENCE.compare(replica, existing) > 0
+                ? makePrimary(replica)
+                : demoteReplica(replica, existing);
+        if (existing != null) {
+            DiskTasks.handleCompletion(loop, demotion, () -> {});
         }
     }
 
@@ -410,6 +429,7 @@ public final class ReplicaManager {
                 table.removeReplica(replica.getChunkId());
             }
         }
+        table.listAllDuplicates().stream().filter(volume::holdsReplica).forEach(table::removeDuplicate);
     }
 
     private void terminateStream(ChunkId chunkId, Failure failure) {
@@ -450,9 +470,5 @@ public final class ReplicaManager {
 
     private static Failure createRemovalFailure(ChunkId chunkId, String reason) {
         return LeaseFsException.createFailure(ErrorCode.REPLICA_UNAVAILABLE, "replica of chunk %s %s", chunkId, reason);
-    }
-
-    private static Progress getDurable(StoredReplica replica) {
-        return replica instanceof UnsealedReplica unsealed ? unsealed.getDurable() : Progress.getDefaultInstance();
     }
 }

@@ -3,22 +3,27 @@ package io.leasefs.chunkserver.replica;
 import io.leasefs.chunkserver.store.CompactSortedMap;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.ReplicaChanges;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The server's one replica per chunk id. Confined to the server's loop, except for {@link #findReplica}, with which
- * reads bypass that loop.
+ * The server's primary replica per chunk id, and any {@link Duplicates}. Confined to the server's loop, except for
+ * {@link #findReplica} and {@link #listDuplicates}, with which reads bypass that loop.
  */
 public final class ReplicaTable {
     /** Bounds how long a listing keeps readers from the sealed replicas. */
@@ -27,6 +32,7 @@ public final class ReplicaTable {
     private final ConcurrentNavigableMap<ChunkId, OpenReplica> openReplicas = new ConcurrentSkipListMap<>();
     private final CompactSortedMap<ChunkId, SealedReplica> sealedReplicas =
             new CompactSortedMap<>(SealedReplica::getChunkId);
+    private final Map<ChunkId, List<StoredReplica>> duplicates = new ConcurrentSkipListMap<>();
     private final Set<ChunkId> corruptChunkIds = new TreeSet<>();
     private final List<Consumer<ChunkId>> changeListeners = new ArrayList<>();
     private long sealedDigest;
@@ -42,8 +48,14 @@ public final class ReplicaTable {
         return open != null ? open.getStored() : sealedReplicas.findValue(chunkId);
     }
 
+    /** Any thread may call it. */
+    public List<StoredReplica> listDuplicates(ChunkId chunkId) {
+        return duplicates.getOrDefault(chunkId, List.of());
+    }
+
+    /** Counts the duplicates of one chunk as one replica. */
     public int getReplicaCount() {
-        return openReplicas.size() + sealedReplicas.getSize();
+        return openReplicas.size() + sealedReplicas.getSize() + duplicates.size();
     }
 
     /** Returns the XOR digest of the current sealed replicas. */
@@ -51,10 +63,11 @@ public final class ReplicaTable {
         return sealedDigest;
     }
 
-    /** Returns the chunks whose replicas are unsealed, stale or corrupt. */
+    /** Returns the chunks whose replicas are unsealed, stale, corrupt or duplicates. */
     public List<ChunkId> listNonCurrentChunkIds() {
         List<ChunkId> chunkIds = new ArrayList<>(openReplicas.keySet());
         chunkIds.addAll(corruptChunkIds);
+        chunkIds.addAll(duplicates.keySet());
         return chunkIds;
     }
 
@@ -75,22 +88,22 @@ public final class ReplicaTable {
     }
 
     public ReplicaReport describeReplica(ChunkId chunkId) {
-        ReplicaReport.Builder report = ReplicaReport.newBuilder()
-                .setFileId(chunkId.fileId())
-                .setChunkIndex(chunkId.chunkIndex())
-                .setState(ReplicaState.REMOVED);
         OpenReplica open = openReplicas.get(chunkId);
         SealedReplica sealed = open == null ? sealedReplicas.findValue(chunkId) : null;
+        ReplicaReport.Builder report;
         if (open != null) {
-            report.setState(open.isStale ? ReplicaState.STALE : ReplicaState.UNSEALED)
-                    .setVersion(open.getStored().getVersion())
-                    .setPipelineId(open.getStored().getHeader().pipelineId())
-                    .setDurable(open.getStored().getDurable())
-                    .setHasWriterVersion(!open.getStored().getHeader().isFenced())
-                    .setIsDamaged(open.getStored().getDamage() != null);
+            report = describeStored(open.getStored())
+                    .setState(open.isStale ? ReplicaState.STALE : ReplicaState.UNSEALED);
         } else if (sealed != null) {
-            report.setState(sealed.isCorrupt() ? ReplicaState.CORRUPT : ReplicaState.SEALED)
-                    .setVersion(sealed.getVersion());
+            report = describeStored(sealed).setState(sealed.isCorrupt() ? ReplicaState.CORRUPT : ReplicaState.SEALED);
+        } else {
+            report = createReport(chunkId).setState(ReplicaState.REMOVED);
+        }
+        ReplicaChanges.Builder duplicateReports = report.getDuplicatesBuilder();
+        for (StoredReplica duplicate : listDuplicates(chunkId)) {
+            duplicateReports.addReplicas(describeStored(duplicate)
+                    .setState(duplicate instanceof SealedReplica ? ReplicaState.CORRUPT : ReplicaState.STALE)
+                    .setIsDuplicate(true));
         }
         return report.build();
     }
@@ -116,6 +129,29 @@ public final class ReplicaTable {
         List<StoredReplica> replicas = new ArrayList<>(sealedReplicas.listValues(null, Integer.MAX_VALUE));
         openReplicas.values().forEach(open -> replicas.add(open.getStored()));
         return replicas;
+    }
+
+    /**
+     * Fills an empty table with one intact sealed replica per chunk of {@code inventory}, and returns the other replicas.
+     * Sorting millions takes a tenth of the time of adding them one by one.
+     */
+    List<StoredReplica> loadSealedReplicas(List<StoredReplica> inventory) {
+        StoredReplica[] replicas = inventory.toArray(StoredReplica[]::new);
+        Arrays.parallelSort(replicas, (first, second) -> first.getChunkId().compareTo(second.getChunkId()));
+        List<SealedReplica> addedReplicas = new ArrayList<>(replicas.length);
+        List<StoredReplica> otherReplicas = new ArrayList<>();
+        for (int index = 0; index < replicas.length; index++) {
+            if (replicas[index] instanceof SealedReplica sealed
+                    && !sealed.isCorrupt()
+                    && (index == 0 || !sealed.getChunkId().equals(replicas[index - 1].getChunkId()))) {
+                addedReplicas.add(sealed);
+                sealedDigest ^= sealed.getChunkId().computeDigest();
+            } else {
+                otherReplicas.add(replicas[index]);
+            }
+        }
+        sealedReplicas.appendValues(addedReplicas);
+        return otherReplicas;
     }
 
     void putOpenReplica(OpenReplica replica) {
@@ -144,8 +180,46 @@ public final class ReplicaTable {
         publishChange(chunkId);
     }
 
+    /** Precedes the change of the primary, so that a concurrent read finds {@code replica} throughout. */
+    void addDuplicate(StoredReplica replica) {
+        ChunkId chunkId = replica.getChunkId();
+        duplicates.put(
+                chunkId,
+                Stream.concat(listDuplicates(chunkId).stream(), Stream.of(replica))
+                        .toList());
+        publishChange(chunkId);
+    }
+
+    void removeDuplicate(StoredReplica replica) {
+        ChunkId chunkId = replica.getChunkId();
+        List<StoredReplica> others = listDuplicates(chunkId).stream()
+                .filter(other -> !other.equals(replica))
+                .toList();
+        duplicates.compute(chunkId, (_, _) -> others.isEmpty() ? null : others);
+        publishChange(chunkId);
+    }
+
+    List<StoredReplica> listAllDuplicates() {
+        return duplicates.values().stream().flatMap(List::stream).toList();
+    }
+
     void publishChange(ChunkId chunkId) {
         changeListeners.forEach(listener -> listener.accept(chunkId));
+    }
+
+    private static ReplicaReport.Builder createReport(ChunkId chunkId) {
+        return ReplicaReport.newBuilder().setFileId(chunkId.fileId()).setChunkIndex(chunkId.chunkIndex());
+    }
+
+    private static ReplicaReport.Builder describeStored(StoredReplica replica) {
+        ReplicaReport.Builder report = createReport(replica.getChunkId()).setVersion(replica.getVersion());
+        if (replica instanceof UnsealedReplica unsealed) {
+            report.setPipelineId(unsealed.getHeader().pipelineId())
+                    .setDurable(unsealed.getDurable())
+                    .setHasWriterVersion(!unsealed.getHeader().isFenced())
+                    .setIsDamaged(unsealed.getDamage() != null);
+        }
+        return report;
     }
 
     private void forgetSealedReplica(ChunkId chunkId, @Nullable SealedReplica previous) {

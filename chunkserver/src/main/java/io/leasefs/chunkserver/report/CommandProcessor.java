@@ -141,7 +141,8 @@ public final class CommandProcessor {
 
     private void deleteReplica(DeleteReplica delete) {
         runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
-        if (delete.getPipelineId() == PipelineIds.ANY_REPLICA) {
+        if (delete.getPipelineId() == PipelineIds.ANY_REPLICA
+                && !delete.getReported().getIsDuplicate()) {
             copier.cancelCopies(
                     copy -> copy.getFileId() == delete.getFileId() && copy.getChunkIndex() == delete.getChunkIndex());
         }

@@ -45,7 +45,10 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** While the peer's host is reachable. After a pause, new connections would cost it every full report. */
+    /**
+     * The timeout for a silent peer whose host is reachable. It is long, because after a pause of the peer every new
+     * connection would start with a full report.
+     */
     private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(60);
 
     private final ReportService service;

@@ -64,6 +64,14 @@ public final class CompactSortedMap<K extends Comparable<K>, V> {
         return null;
     }
 
+    /** Adds {@code values}, whose keys must ascend and be above all present ones. Far faster than {@link #putValue}. */
+    public synchronized void appendValues(List<? extends V> values) {
+        for (List<? extends V> page : Lists.partition(values, MAX_PAGE_SIZE)) {
+            pages.put(keyExtractor.apply(page.getFirst()), new ArrayList<>(page));
+        }
+        size += values.size();
+    }
+
     /** Returns the removed value, or null. */
     public synchronized @Nullable V removeValue(K key) {
         Map.Entry<K, ArrayList<V>> entry = pages.floorEntry(key);
@@ -88,7 +96,7 @@ public final class CompactSortedMap<K extends Comparable<K>, V> {
     /** Returns up to {@code limit} values in key order, after {@code previousKey} unless it is null. */
     public synchronized List<V> listValues(@Nullable K previousKey, int limit) {
         K firstPageKey = previousKey == null ? null : pages.floorKey(previousKey);
-        List<V> values = new ArrayList<>();
+        List<V> values = new ArrayList<>(Math.min(limit, size));
         for (List<V> page : (firstPageKey == null ? pages : pages.tailMap(firstPageKey)).values()) {
             int index = previousKey == null || !values.isEmpty() ? -1 : findIndex(page, previousKey);
             int startIndex = index >= 0 ? index + 1 : -index - 1;

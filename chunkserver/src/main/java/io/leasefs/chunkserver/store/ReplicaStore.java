@@ -27,6 +27,6 @@ public interface ReplicaStore {
      */
     CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
 
-    /** Ends the store's periodic work for good, because its disk is out of service. Every future still completes. */
+    /** Ends the store's periodic work permanently, because its disk is out of service. Every future still completes. */
     default void stopMaintenance() {}
 }

@@ -16,7 +16,7 @@ public final class StoreFailures {
         }
         ErrorCode code = switch (error) {
             case DiskFullException _ -> ErrorCode.NO_SPACE;
-            // A reader gives up once every replica fails its checksum, but waits for a disk that may return.
+            // A reader fails once every replica fails its checksum, but waits for a disk that may return.
             case DamagedReplicaException damage when damage.getCause() == null -> ErrorCode.CHECKSUM_MISMATCH;
             default -> ErrorCode.IO_ERROR;
         };

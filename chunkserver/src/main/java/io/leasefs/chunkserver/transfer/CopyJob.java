@@ -62,14 +62,6 @@ final class CopyJob implements ReadListener, AppendListener {
                     ErrorCode.INVALID_ARGUMENT, "copy of chunk %s has an invalid extent or no source", chunkId));
             return;
         }
-        // A prefix has the chunk's version, so it would supersede a longer replica that has missed the fence.
-        if (command.getIsPrefix() && copier.replicaManager.mayHoldReplica(chunkId)) {
-            failCopy(LeaseFsException.createFailure(
-                    ErrorCode.ALREADY_EXISTS,
-                    "the server has a replica of chunk %s, or an offline disk that may hold one",
-                    chunkId));
-            return;
-        }
         Volume volume;
         try {
             volume = copier.volumes.selectVolume(extentBytes);

@@ -21,7 +21,10 @@ import java.util.function.Predicate;
 
 /** Runs the copies that this server receives. Together they get the configured rate. Confined to the server's loop. */
 public final class ReplicaCopier {
-    /** The leader runs at most 16 copies per server. This bounds the buffers if it has given up on many slow ones. */
+    /**
+     * The leader runs at most 16 copies per server. This bounds the buffers if the leader has abandoned many slow
+     * copies that are still running.
+     */
     private static final int MAX_COPY_COUNT = 64;
 
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);

@@ -35,7 +35,10 @@ public final class Scrubber {
     /** Requested verifications are few, and someone is waiting for the result. */
     private static final int REQUEST_RATE_FACTOR = 8;
 
-    /** The replicas of a disk are scattered in chunk order. This many that are due keep nearly every disk busy. */
+    /**
+     * In chunk id order, consecutive replicas lie on random disks. With this many replicas queued, nearly every disk
+     * has one to verify.
+     */
     private static final int QUEUED_REPLICAS_PER_DISK = 16;
 
     /** A larger read saves seeks, but delays flushes more. */

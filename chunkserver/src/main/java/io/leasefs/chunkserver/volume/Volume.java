@@ -160,7 +160,7 @@ public final class Volume {
                 });
     }
 
-    /** Waits for the running tasks of this failed volume, and then gives up everything that it holds of the disk. */
+    /** Waits for the running tasks of this failed volume, and then closes its files and releases the disk's lock. */
     CompletableFuture<Void> releaseDisk() {
         if (isChecking || isLoading || !scheduler.isIdle()) {
             var timer = new CompletableFuture<Void>();

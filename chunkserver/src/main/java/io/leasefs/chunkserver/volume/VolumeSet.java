@@ -54,7 +54,7 @@ public final class VolumeSet {
     private final List<Runnable> healthListeners = new ArrayList<>();
     private ReturnListener returnListener = _ -> CompletableFuture.completedFuture(null);
 
-    /** Stands in for every volume that was replaced, whose replicas a late callback may still name. */
+    /** A placeholder for every volume that was replaced, whose replicas a late callback may still name. */
     private volatile @Nullable Volume replacedVolume;
 
     private LongSupplier replicaCounter = () -> 0;
@@ -302,7 +302,7 @@ public final class VolumeSet {
             }
         }
         if (state == null) {
-            throw lastError;
+            throw new NoUsableDiskException(Objects.requireNonNullElse(lastError.getMessage(), lastError.toString()));
         }
     }
 
@@ -318,7 +318,7 @@ public final class VolumeSet {
         }
         return waitForAll(loads).thenCompose(_ -> {
             if (volumes.stream().allMatch(Volume::isFailed)) {
-                return CompletableFuture.failedFuture(new IOException("no data directory is usable"));
+                return CompletableFuture.failedFuture(new NoUsableDiskException("no data directory is usable"));
             }
             isStarted = true;
             startNanos = loop.getNanoTime();

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Sends each decision once: a retry could apply it to a state that the operator has not seen. */
+/** Sends each accept-data-loss request only once: a retry could apply it to a state that the operator has not seen. */
 @Command(
         name = "accept-data-loss",
         description = "Close files that are stuck in recovery with the bytes that are available. Acknowledged"

@@ -91,7 +91,9 @@ public final class AdminCommand {
         }
     }
 
-    @Command(name = "declare-dead", description = "Declare every silent chunk server dead now, so that repair starts.")
+    @Command(
+            name = "declare-dead",
+            description = "Declare every silent chunk server and offline disk dead now, so that repair starts.")
     static final class DeclareDeadCommand extends DecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {

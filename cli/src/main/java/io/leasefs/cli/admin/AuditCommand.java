@@ -37,7 +37,8 @@ final class AuditCommand extends ConnectedCommand {
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
         Instant startTime = Instant.ofEpochMilli(Math.max(0, System.currentTimeMillis() - period.toMillis()));
-        // Every server has the edits, in equal lines. A line starts with its time.
+        // Every server logs an identical line for each edit, so a set removes the duplicates. Each line starts with its
+        // time, so the lines sort chronologically.
         var lines = new TreeSet<String>();
         for (String address : connection.fetchGroupStatus().responsesByAddress().keySet()) {
             try {
@@ -76,7 +77,7 @@ final class AuditCommand extends ConnectedCommand {
                     && (tokenName == null
                             || tokenName.equals(event.path("token").asText()));
         } catch (IOException | DateTimeParseException _) {
-            // A crash cut the line. The server wrote its edit again when it replayed the log.
+            // A crash truncated the line. The server wrote its edit again when it replayed the log.
             return false;
         }
     }

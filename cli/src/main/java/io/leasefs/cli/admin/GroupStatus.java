@@ -72,7 +72,7 @@ public record GroupStatus(Map<String, MetadataResponse> responsesByAddress) {
                 .toList();
     }
 
-    /** Judges the answers as the status page does. */
+    /** Derives the group's health from the responses, with the same rules as the status page. */
     public Diagnosis createDiagnosis() {
         List<MemberOverview> members = responsesByAddress.entrySet().stream()
                 .map(entry -> {

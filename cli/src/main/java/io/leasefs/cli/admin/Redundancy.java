@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Judges whether a cluster has its full redundancy. In both methods {@code leader} is older than {@code group}. */
+/**
+ * Checks whether a cluster has its full redundancy. In both methods, the status {@code leader} must have been fetched
+ * before {@code group}.
+ */
 final class Redundancy {
     private Redundancy() {}
 

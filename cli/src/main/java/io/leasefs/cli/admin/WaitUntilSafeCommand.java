@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
         description = "Wait until any one node may be stopped: every server is current, and every chunk has three"
                 + " replicas. Run it before each step of a rolling restart.")
 final class WaitUntilSafeCommand extends ConnectedCommand {
-    /** Longer than a leader takes to notice a silent chunk server, and a writer to replace its reserved chunks. */
+    /**
+     * The cluster must stay safe for this duration, which is longer than a leader takes to notice a silent chunk
+     * server, and a writer to replace its reserved chunks.
+     */
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(3);
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait (default: 30m).")

@@ -21,6 +21,7 @@ import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,7 +13,7 @@ import io.leasefs.protocol.config.Units;
 import java.time.Duration;
 
 /**
- * The shape and policy of a {@link LocalCluster}.
+ * The node counts and policy settings of a {@link LocalCluster}.
  *
  * @param diskCount the data directories of each chunk server
  * @param basePort the first of one consecutive port per node, or 0 for any free range

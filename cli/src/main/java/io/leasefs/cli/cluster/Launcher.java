@@ -19,14 +19,28 @@ public final class Launcher {
         return Path.of(home).toAbsolutePath();
     }
 
-    /** Returns a builder for {@code bin/leasefs arguments}, which runs this JVM's classes and builds nothing. */
+    /** Returns a builder for {@code bin/leasefs arguments}, which runs this JVM's build of LeaseFS and rebuilds nothing. */
     public static ProcessBuilder createProcessBuilder(String... arguments) {
         var command = new ArrayList<String>();
         command.add(getHomeDirectory().resolve("bin/leasefs").toString());
         command.addAll(List.of(arguments));
         var builder = new ProcessBuilder(command);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment().put("LEASEFS_CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("LEASEFS_SKIP_BUILD", "1");
+        // The launcher uses its ahead-of-time caches only with the jars that it finds itself.
+        if (!isRunningFromJar()) {
+            builder.environment().put("LEASEFS_CLASSPATH", System.getProperty("java.class.path"));
+        }
         return builder;
+    }
+
+    /** Returns false in a Maven build that stops before the package phase, and so has no current jars. */
+    private static boolean isRunningFromJar() {
+        return Launcher.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .getPath()
+                .endsWith(".jar");
     }
 }

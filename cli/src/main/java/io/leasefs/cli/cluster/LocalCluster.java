@@ -11,6 +11,7 @@ import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
@@ -31,7 +32,9 @@ public final class LocalCluster implements AutoCloseable {
     public static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A gateway with the default settings drains for up to 15 s, and then closes its files. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
 
     private final ClusterDirectory directory;
     private final List<LocalNode> metadataServers;
@@ -230,7 +233,9 @@ public final class LocalCluster implements AutoCloseable {
         killNodes(nodes);
     }
 
+    /** The gateways stop first, because they need the servers to close the files of their uploads. */
     public void stop() throws IOException {
+        stopNodes(gateways);
         stopNodes(getNodes());
     }
 

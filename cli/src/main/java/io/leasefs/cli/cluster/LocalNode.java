@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.node.NodeCommand;
 import io.leasefs.protocol.security.NodeRole;
+import io.leasefs.protocol.transport.PortRange;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -34,7 +34,7 @@ public final class ErrorMessages {
         };
     }
 
-    /** These exceptions carry the reason in their class only. */
+    /** The message of these exceptions is only a path, so the reason is derived from the exception's class. */
     private static String describeReason(FileSystemException error) {
         return switch (error) {
             case NoSuchFileException _ -> "No such file or directory";

@@ -19,7 +19,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     private static final List<String> VERBOSE_LIBRARIES =
             List.of("com.alipay", "io.grpc", "io.netty", "org.eclipse.jetty");
 
-    /** Below level INFO they dump requests, and with them tokens. */
+    /** Below level INFO these libraries log whole requests, including tokens. */
     private static final List<String> TRAFFIC_LOGGERS = List.of("io.grpc", "org.eclipse.jetty");
 
     @Override
@@ -41,9 +41,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         }
         if (level.equals(Level.INFO)) {
             VERBOSE_LIBRARIES.forEach(name -> context.getLogger(name).setLevel(Level.WARN));
-            // It warns several times a second while a peer is down.
+            // JRaft's Replicator warns several times a second while a peer is down.
             context.getLogger("com.alipay.sofa.jraft.core.Replicator").setLevel(Level.ERROR);
-            // It logs a stack trace for each peer that disconnects with unsent responses.
+            // NettyServerHandler logs a stack trace for each peer that disconnects with unsent responses.
             context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
         }
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
@@ -58,7 +58,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.setContext(context);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
-        // Without a leader it repeats the warning for each failed pre-vote at every election timeout.
+        // Without a leader, JRaft's NodeImpl repeats the warning for each failed pre-vote at every election timeout.
         appender.addFilter(new RepeatedWarningFilter("com.alipay.sofa.jraft.core.NodeImpl"));
         appender.start();
         return appender;

@@ -27,10 +27,13 @@ public final class DiskUsageCommand extends ClientCommand {
     protected void runWithClient(LeaseFsClient client) throws IOException {
         runOnEachPath(
                 paths,
-                path -> new Listings(client, false).visitTree(path, _ -> {}, (treePath, totalBytes) -> {
-                    if (!isSummary || treePath.equals(path)) {
-                        stdout.printLine("%s\t%s", sizeOption.formatSize(totalBytes), treePath);
-                    }
-                }));
+                path -> new Listings(client, false, this::reportFailure)
+                        .visitTree(path, _ -> {}, (treePath, totalBytes, isLowerBound) -> {
+                            if (!isSummary || treePath.equals(path)) {
+                                stdout.printLine(
+                                        "%s%s\t%s",
+                                        isLowerBound ? ">=" : "", sizeOption.formatSize(totalBytes), treePath);
+                            }
+                        }));
     }
 }

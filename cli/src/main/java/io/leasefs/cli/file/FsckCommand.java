@@ -21,7 +21,7 @@ public final class FsckCommand extends ClientCommand {
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
-        new Listings(client, true).visitTree(path.toString(), this::checkEntry);
+        new Listings(client, true, this::reportFailure).visitTree(path.toString(), this::checkEntry);
         stdout.printLine(
                 "%d files, %d chunks, %d under-replicated, %d missing",
                 fileCount, chunkCount, underReplicatedCount, missingCount);

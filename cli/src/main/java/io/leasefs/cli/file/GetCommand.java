@@ -65,21 +65,21 @@ public final class GetCommand extends ClientCommand {
     }
 
     private void copyTree(LeaseFsClient client, Path localDirectory) throws IOException {
-        var listings = new Listings(client, false);
         var totalBytes = new AtomicLong();
         if (!copier.isQuiet) {
-            listings.visitTree(path.toString(), _ -> {}, (_, treeBytes) -> totalBytes.set(treeBytes));
+            new Listings(client, false, _ -> {})
+                    .visitTree(path.toString(), _ -> {}, (_, treeBytes, _) -> totalBytes.set(treeBytes));
         }
         Files.createDirectories(localDirectory);
         int prefixLength = path.isRoot() ? 0 : path.toString().length();
         copier.runWithProgress(totalBytes.get(), () -> {
             try (var copies = new ParallelCopies(this::reportFailure)) {
-                listings.visitTree(path.toString(), entry -> {
+                new Listings(client, false, this::reportFailure).visitTree(path.toString(), entry -> {
                     Path localFile = Path.of(localDirectory + entry.path().substring(prefixLength));
                     if (entry.isDirectory()) {
                         Files.createDirectories(localFile);
                     } else {
-                        copies.startCopy(entry.path(), () -> {
+                        copies.startCopy(entry.path(), entry.length(), () -> {
                             try (LeaseFsInputStream input = prefixOption.openFile(client, entry.path())) {
                                 writeFile(input, localFile);
                             }
@@ -109,7 +109,7 @@ public final class GetCommand extends ClientCommand {
             throw new NoSuchFileException(parentDirectory.toString());
         }
         Path temporaryFile = localFile.resolveSibling(".leasefs-" + UUID.randomUUID() + ".tmp");
-        // Covers SIGINT and SIGTERM.
+        // Deletes the temporary file also if SIGINT or SIGTERM ends the command.
         temporaryFile.toFile().deleteOnExit();
         try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             if (Files.exists(localFile)) {

@@ -31,7 +31,7 @@ public final class ListCommand extends ClientCommand {
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
-        var listings = new Listings(client, false);
+        var listings = new Listings(client, false, this::reportFailure);
         runOnEachPath(paths, path -> {
             if (isRecursive) {
                 listings.visitTree(path, entry -> printEntry(entry, true));

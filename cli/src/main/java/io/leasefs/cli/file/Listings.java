@@ -1,30 +1,44 @@
 package io.leasefs.cli.file;
 
+import com.google.common.base.Utf8;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads directories page by page, so that memory does not grow with their size. */
-record Listings(LeaseFsClient client, boolean includeHealth) {
+/**
+ * Reads directories page by page, so that memory does not grow with their size.
+ *
+ * @param failureListener gets an error for each subdirectory that a traversal skips, because a rename has made its path
+ *     longer than a request allows
+ */
+record Listings(LeaseFsClient client, boolean includeHealth, Consumer<IOException> failureListener) {
     interface EntryVisitor {
         void visitEntry(FileStatus entry) throws IOException;
     }
 
     /** Gets the sum of the file lengths in a tree, after its last entry. */
     interface TotalVisitor {
-        void visitTotal(String path, long totalBytes) throws IOException;
+        void visitTotal(String path, long totalBytes, boolean isLowerBound) throws IOException;
     }
 
     /** Unlike {@link LeaseFsClient#getStatus}, it does not wait for the chunk servers of an open file. */
     static boolean isDirectory(LeaseFsClient client, String path) throws IOException {
-        return client.listDirectoryPage(path, "", 1, false).isDirectory();
+        try {
+            return client.listDirectoryPage(path, "", 1, false).isDirectory();
+        } catch (PermissionDeniedException _) {
+            // A listing needs the read permission, and a delete or a move does not.
+            return client.getStatus(path).isDirectory();
+        }
     }
 
     /** Visits the entries of the directory at {@code path}, or the file at {@code path}. */
@@ -37,7 +51,7 @@ record Listings(LeaseFsClient client, boolean includeHealth) {
 
     /** Visits everything below {@code path}, each directory before its entries. */
     void visitTree(String path, EntryVisitor visitor) throws IOException {
-        visitTree(path, visitor, (_, _) -> {});
+        visitTree(path, visitor, (_, _, _) -> {});
     }
 
     /** Does not recurse, because a path may have 2,048 components. */
@@ -58,17 +72,24 @@ record Listings(LeaseFsClient client, boolean includeHealth) {
             }
             if (entry == null) {
                 levels.pop();
-                totalVisitor.visitTotal(level.path, level.totalBytes);
+                totalVisitor.visitTotal(level.path, level.totalBytes, level.isTotalLowerBound);
                 if (!levels.isEmpty()) {
                     levels.element().totalBytes += level.totalBytes;
+                    levels.element().isTotalLowerBound |= level.isTotalLowerBound;
                 }
                 continue;
             }
             visitor.visitEntry(entry);
-            if (entry.isDirectory()) {
+            if (!entry.isDirectory()) {
+                level.totalBytes += entry.length();
+                level.isTotalLowerBound |= entry.isLengthLowerBound();
+            } else if (Utf8.encodedLength(entry.path()) <= FilePath.MAX_PATH_BYTES) {
                 levels.push(new Level(entry.path()));
             } else {
-                level.totalBytes += entry.length();
+                level.isTotalLowerBound = true;
+                failureListener.accept(new IOException(
+                        "skipped %s: its path is longer than %d bytes; move one of its ancestors to a shorter path"
+                                .formatted(entry.path(), FilePath.MAX_PATH_BYTES)));
             }
         }
     }
@@ -77,6 +98,7 @@ record Listings(LeaseFsClient client, boolean includeHealth) {
     private final class Level {
         final String path;
         long totalBytes;
+        boolean isTotalLowerBound;
         private Iterator<FileStatus> entries = Collections.emptyIterator();
         private String lastName = "";
         private boolean hasMorePages = true;

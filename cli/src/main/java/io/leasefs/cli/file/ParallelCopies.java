@@ -10,26 +10,32 @@ import java.util.function.Consumer;
 /** Runs the file copies of a tree on several threads. A failed copy is reported, and does not stop the others. */
 final class ParallelCopies implements AutoCloseable {
     /** A small file costs several round trips and disk syncs, which this many copies overlap. */
-    private static final int THREAD_COUNT = 16;
+    private static final int MAX_COPY_COUNT = 128;
 
-    private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
-    private final Semaphore permits = new Semaphore(2 * THREAD_COUNT);
+    /** A large file counts as this many copies, so that at most 16 share the client's buffers. */
+    private static final int LARGE_FILE_WEIGHT = 8;
+
+    private static final long LARGE_FILE_BYTES = 1 << 20;
+
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final Semaphore permits = new Semaphore(MAX_COPY_COUNT);
     private final Consumer<IOException> failureListener;
 
     ParallelCopies(Consumer<IOException> failureListener) {
         this.failureListener = failureListener;
     }
 
-    /** Blocks while the queue is full. */
-    void startCopy(String sourcePath, StreamCopier.CopyTask task) {
-        permits.acquireUninterruptibly();
+    /** Blocks until enough other copies have ended. */
+    void startCopy(String sourcePath, long lengthBytes, StreamCopier.CopyTask task) {
+        int weight = lengthBytes < LARGE_FILE_BYTES ? 1 : LARGE_FILE_WEIGHT;
+        permits.acquireUninterruptibly(weight);
         executor.execute(() -> {
             try {
                 task.runCopy();
             } catch (IOException | RuntimeException error) {
                 reportFailure(sourcePath, error);
             } finally {
-                permits.release();
+                permits.release(weight);
             }
         });
     }

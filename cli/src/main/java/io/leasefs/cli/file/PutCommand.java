@@ -83,7 +83,7 @@ public final class PutCommand extends ClientCommand {
         copier.runWithProgress(totalBytes.get(), () -> {
             try (var copies = new ParallelCopies(this::reportFailure)) {
                 visitLocalTree(
-                        (file, attributes) -> copies.startCopy(file.toString(), () -> {
+                        (file, attributes) -> copies.startCopy(file.toString(), attributes.size(), () -> {
                             String filePath = path + "/" + localPath.relativize(file);
                             if (attributes.isDirectory()) {
                                 client.createDirectory(filePath, true);

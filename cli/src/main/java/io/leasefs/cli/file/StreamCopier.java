@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 
 /** Copies streams, and reports the progress of a long copy on stderr. */
 final class StreamCopier {
+    private static final int INITIAL_BUFFER_BYTES = 64 << 10;
     private static final int BUFFER_BYTES = 1 << 20;
     private static final long FIRST_REPORT_MILLIS = 2000;
     private static final long TERMINAL_REPORT_MILLIS = 500;
@@ -58,10 +59,14 @@ final class StreamCopier {
     }
 
     void copyBytes(InputStream input, OutputStream output) throws IOException {
-        byte[] buffer = new byte[BUFFER_BYTES];
+        // Clearing a full-size buffer for each file of a tree would cost more than copying a small file.
+        byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
         for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
             output.write(buffer, 0, byteCount);
             copiedBytes.addAndGet(byteCount);
+            if (byteCount == buffer.length && buffer.length < BUFFER_BYTES) {
+                buffer = new byte[BUFFER_BYTES];
+            }
         }
     }
 

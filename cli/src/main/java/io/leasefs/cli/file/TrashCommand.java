@@ -135,7 +135,7 @@ public final class TrashCommand {
             if (restoresAll) {
                 visitEntries(client, path, entry -> restoreOnce(client, entry.getPath()));
             }
-            // If --all found nothing, this reports it.
+            // If --all found no entry, this call fails with the error for a path that is not in the trash.
             if (lastPath.isEmpty()) {
                 client.restorePath(
                         path.toString(), entryId, targetPath.orElse(path).toString());

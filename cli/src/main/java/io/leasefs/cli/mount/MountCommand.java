@@ -25,11 +25,14 @@ public final class MountCommand extends ClientCommand {
     @Option(names = "--allow-other", description = "Let every local user read with this command's token.")
     boolean allowsOtherUsers;
 
+    // Bypassing the cache speeds up a first read in blocks of 1 MiB. It is off by default, because it slows reads of 32
+    // KiB
+    // and repeated reads. Set a limit for a program that reads each file once in large blocks. See journal/mount.md.
     @Option(
             names = "--cache-limit",
             paramLabel = "SIZE",
-            description = "Larger files bypass the page cache, which speeds up their first read (default: 64MiB).")
-    Long cacheLimitBytes = 64L << 20;
+            description = "Larger files bypass the page cache (default: no limit).")
+    Long cacheLimitBytes = Long.MAX_VALUE;
 
     @Option(names = "--prefix", description = "End a file whose recovery waits at its proven length.")
     boolean servesPrefixes;

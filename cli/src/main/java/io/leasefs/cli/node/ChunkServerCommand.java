@@ -31,7 +31,7 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         if (shouldFormat) {
             ChunkServerNode.formatStorage(config);
         }
-        ChunkServerNode node = ChunkServerNode.start(config, settings, listener);
+        ChunkServerNode node = ChunkServerNode.startOnceDiskIsUsable(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
         AutoCloseable heartbeats = HeartbeatSender.startForChunkServer(
                 config.clusterId(), config.metadataAddresses(), listener.credentials(), config.name());

@@ -1,7 +1,11 @@
 package io.leasefs.cli.node;
 
 import com.google.common.reflect.ClassPath;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,18 +22,35 @@ final class ClassPreloader {
         Thread.ofPlatform().name("class-preloader").daemon().start(() -> preloadClasses(nodeClass));
     }
 
-    private static void preloadClasses(Class<?> nodeClass) {
+    /**
+     * Also initializes the wire messages and the node's own classes, whose static initializers must not depend on each
+     * other in a cycle. The JVM then compiles the methods that are hot in its ahead-of-time cache, before their first call.
+     */
+    static void startInitializing(Class<?> nodeClass) {
+        Thread.ofPlatform().name("class-preloader").daemon().start(() -> {
+            for (Class<?> type : preloadClasses(nodeClass)) {
+                if (type.getName().startsWith(nodeClass.getPackageName()) || Message.class.isAssignableFrom(type)) {
+                    Reflection.initialize(type);
+                }
+            }
+        });
+    }
+
+    private static List<Class<?>> preloadClasses(Class<?> nodeClass) {
+        List<Class<?>> classes = new ArrayList<>();
         try {
             for (ClassPath.ClassInfo info :
                     ClassPath.from(nodeClass.getClassLoader()).getAllClasses()) {
                 if (info.getName().startsWith(nodeClass.getPackageName())
                         || info.getName().startsWith(PROTOCOL_PACKAGE)) {
-                    // Links the class. Running its initializer too could deadlock with another thread's.
-                    var _ = info.load().getDeclaredConstructors();
+                    // Links the class. In a cycle of initializers, running one could deadlock with another thread.
+                    classes.add(info.load());
+                    var _ = classes.getLast().getDeclaredConstructors();
                 }
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(ClassPreloader.class).warn("Cannot list the class path: {}", e.toString());
         }
+        return classes;
     }
 }

@@ -30,7 +30,7 @@ public final class MetadataServerCommand extends StorageNodeCommand {
         }
         MetadataNode node = MetadataNode.start(config, listener);
         node.describeEndpoints(listener.credentials(), config.address(), monitoringAddress);
-        ClassPreloader.startPreloading(MetadataNode.class);
+        ClassPreloader.startInitializing(MetadataNode.class);
         return startMonitoring(
                 node, monitoringAddress, listener.credentials(), new MetadataMonitor(node, listener.credentials()));
     }

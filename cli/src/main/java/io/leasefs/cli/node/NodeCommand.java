@@ -70,7 +70,10 @@ public abstract class NodeCommand extends Subcommand {
         }
     }
 
-    /** Everything acknowledged is already durable, so a close that hangs is cut short. */
+    /**
+     * Everything acknowledged is already durable, so the process exits after CLOSE_TIMEOUT even if the node has not
+     * closed.
+     */
     private void closeAndExit(AutoCloseable node) {
         LOG.info("Stopping");
         drainNode();

@@ -85,7 +85,7 @@ final class FileOpener {
         }
     }
 
-    /** Gives up all files, because the next claim of the feed revokes their leases. */
+    /** Aborts all streams, because the next claim of the feed revokes their leases. */
     void abortFiles() {
         if (nextFile != null) {
             nextFile.thenAccept(file -> file.writer().abort());
@@ -104,7 +104,8 @@ final class FileOpener {
                 nextFile = null;
             }
         }
-        // A creation that is pending waits for a leader, and another would only queue behind it.
+        // If the previous creation is still pending, it is waiting for a leader, and a second creation would wait just
+        // as long.
         if (nextFile == null || (nextFilePeriod != period && nextFile.isDone())) {
             discardNextFile();
             nextFile = createFile(period, 0);
@@ -130,7 +131,7 @@ final class FileOpener {
         String path = names.formatPath(period, index);
         return feeds.createFile(owner, path)
                 .thenApply(writer -> {
-                    // If this fails, so does the first flush.
+                    // The result is ignored: if the reservation fails, the first flush fails too and reports the error.
                     writer.reserveChunks();
                     return new OpenFile(path, writer);
                 })

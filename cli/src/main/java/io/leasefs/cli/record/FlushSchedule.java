@@ -2,7 +2,6 @@ package io.leasefs.cli.record;
 
 import io.leasefs.client.recording.ContainerFormat;
 import java.time.Duration;
-import java.util.Optional;
 
 /**
  * Decides where a spooled recording is flushed. After a lost lease, the next file must start at the key frame before the
@@ -11,32 +10,42 @@ import java.util.Optional;
 final class FlushSchedule {
     static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(1);
 
-    /** Key frames that come once per interval must not miss their flush by jitter. */
-    private static final long MIN_KEY_FRAME_INTERVAL_MILLIS = DEFAULT_INTERVAL.toMillis() * 9 / 10;
+    /** @param mayFlushBetweenKeyFrames whether a flush that is due never waits for a key frame */
+    record Settings(Duration interval, boolean mayFlushBetweenKeyFrames) {}
 
-    static final long MAX_KEY_FRAME_WAIT_MILLIS = 5000;
+    /** The cluster reports a recording as stalled after 10 s without a flush. */
+    static final long MAX_KEY_FRAME_WAIT_MILLIS = 9000;
+
     private static final long MAX_IDLE_MILLIS = 2000;
+    private static final int MIN_SINGLE_FRAGMENT_GROUP_COUNT = 2;
 
-    private final Optional<Duration> fixedInterval;
+    private final Settings settings;
     private long lastFlushMillis;
     private long lastInputMillis;
+    private long lastEntryPointMillis;
     private long lastBoundary;
     private int boundaryCountSinceEntryPoint;
-    private boolean hasOneFragmentPerEntryPoint = true;
+    private int singleFragmentGroupCount;
 
-    FlushSchedule(Optional<Duration> fixedInterval, long nowMillis) {
-        this.fixedInterval = fixedInterval;
+    FlushSchedule(Settings settings, long nowMillis) {
+        this.settings = settings;
         this.lastFlushMillis = nowMillis;
         this.lastInputMillis = nowMillis;
+        this.lastEntryPointMillis = nowMillis;
     }
 
-    void recordEntryPoint(long offset) {
-        hasOneFragmentPerEntryPoint = boundaryCountSinceEntryPoint <= 1;
+    void recordEntryPoint(long offset, long nowMillis) {
+        lastEntryPointMillis = nowMillis;
+        singleFragmentGroupCount = boundaryCountSinceEntryPoint <= 1 ? singleFragmentGroupCount + 1 : 0;
         boundaryCountSinceEntryPoint = 0;
         lastBoundary = offset;
     }
 
     void recordInput(long boundary, long nowMillis) {
+        if (isInputIdle(nowMillis)) {
+            // No key frame can arrive during a pause, so the pause is not part of the wait for one.
+            lastEntryPointMillis = Math.min(nowMillis, lastEntryPointMillis + nowMillis - lastInputMillis);
+        }
         if (boundary > lastBoundary) {
             lastBoundary = boundary;
             boundaryCountSinceEntryPoint++;
@@ -49,14 +58,15 @@ final class FlushSchedule {
     }
 
     boolean isFlushDue(long nowMillis) {
-        return nowMillis - lastFlushMillis
-                >= fixedInterval.map(Duration::toMillis).orElse(MIN_KEY_FRAME_INTERVAL_MILLIS);
+        // A flush is due slightly early, so that jitter cannot make it skip a key frame that arrives once per flush
+        // interval.
+        return nowMillis - lastFlushMillis >= settings.interval().toMillis() * 9 / 10;
     }
 
     /** Returns whether a flush that is due may be at the last boundary instead of the last entry point. */
     boolean mayFlushAtBoundary(ContainerFormat format, long nowMillis) {
-        return fixedInterval.isPresent()
-                || nowMillis - lastFlushMillis >= MAX_KEY_FRAME_WAIT_MILLIS
+        return settings.mayFlushBetweenKeyFrames()
+                || nowMillis - lastEntryPointMillis >= MAX_KEY_FRAME_WAIT_MILLIS
                 || !isKeyFrameAwaited(format, nowMillis);
     }
 
@@ -65,17 +75,18 @@ final class FlushSchedule {
         return !isInputIdle(nowMillis)
                 && switch (format) {
                     case UNSTRUCTURED -> false;
-                    case MPEG_TS -> true;
-                    case FRAGMENTED_MP4, MATROSKA -> !isBoundaryEntryPoint();
+                    case MPEG_TS, MATROSKA -> true;
+                    case FRAGMENTED_MP4 -> !isBoundaryEntryPoint();
                 };
     }
 
-    boolean isInputIdle(long nowMillis) {
+    private boolean isInputIdle(long nowMillis) {
         return nowMillis - lastInputMillis >= MAX_IDLE_MILLIS;
     }
 
-    /** Predicts from the last group of pictures whether the next fragment starts with a key frame. */
-    boolean isBoundaryEntryPoint() {
-        return hasOneFragmentPerEntryPoint && boundaryCountSinceEntryPoint <= 1;
+    /** Predicts from the last groups of pictures whether the next fragment starts with a key frame. Matroska has no such
+     * prediction, because its clusters also end by size. */
+    private boolean isBoundaryEntryPoint() {
+        return singleFragmentGroupCount >= MIN_SINGLE_FRAGMENT_GROUP_COUNT && boundaryCountSinceEntryPoint <= 1;
     }
 }

@@ -10,6 +10,7 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseHeldException;
+import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import java.io.FileDescriptor;
@@ -36,7 +37,10 @@ public final class RecordCommand extends Subcommand {
     private static final long DEFAULT_SPOOL_BYTES = 4L << 30;
     private static final long MIN_SPOOL_BYTES = 1 << 20;
 
-    /** The spool holds the rest of a backlog. Without one, the configured buffer is all that bridges a stall. */
+    /**
+     * With a spool the stream buffer can be small, because the spool holds the backlog. Without a spool, only the
+     * configured buffer holds the input during a stall.
+     */
     private static final long SPOOLED_STREAM_BUFFER_BYTES = 2 << 20;
 
     /** The lease outlasts an outage of the whole cluster, so waiting keeps the recording in its file. */
@@ -57,9 +61,20 @@ public final class RecordCommand extends Subcommand {
     @Option(
             names = "--flush-interval",
             paramLabel = "TIME",
-            description = "Flush at this interval, up to the last container boundary (default: 1s; with a spool, at"
-                    + " key frames, every 1s to 5s).")
+            description = "Flush at this interval, up to the last container boundary (default: 1s). With a spool, a"
+                    + " flush of video waits for a key frame.")
     Optional<Duration> flushInterval = Optional.empty();
+
+    /**
+     * Shortens the footage that only this machine has, and the delay of followers, to the flush interval. It is off
+     * because the file after a lost lease then repeats frames. Turn it on for live viewers of a camera with few key
+     * frames. See journal/recorder.md.
+     */
+    @Option(
+            names = "--flush-between-key-frames",
+            description = "With a spool, do not wait for a key frame. The file after a lost lease then repeats the"
+                    + " frames since the last one.")
+    boolean mayFlushBetweenKeyFrames;
 
     @Option(
             names = "--flush-bytes",
@@ -108,6 +123,10 @@ public final class RecordCommand extends Subcommand {
         return segmentTime.isPresent() || spoolDirectory.isPresent();
     }
 
+    private Duration getFlushInterval() {
+        return flushInterval.orElse(FlushSchedule.DEFAULT_INTERVAL);
+    }
+
     private void validateOptions() {
         checkUsage(
                 flushInterval.isEmpty() || flushBytes.isEmpty(),
@@ -144,7 +163,8 @@ public final class RecordCommand extends Subcommand {
         var recorder = new Recorder(openStdin(), stdout);
         TerminationSignals.installHandlers(path.toString(), recorder::closeInput);
         LeaseFsOutputStream output = openOutput(client);
-        // Keeps the leader off the first flush's path too. If this fails, so does that flush.
+        // Creates the first chunks now, so that the first flush needs no leader. If this fails, that flush fails too
+        // and reports the error.
         output.reserveChunksAsync();
         var feed = new FeedMembership(client, path.toString(), output.getFileId());
         if (!isStdinRegularFile()) {
@@ -153,8 +173,7 @@ public final class RecordCommand extends Subcommand {
         if (flushBytes.isPresent()) {
             recorder.recordBySize(output, flushBytes.get());
         } else {
-            recorder.recordByTime(
-                    output, flushInterval.orElse(FlushSchedule.DEFAULT_INTERVAL), isStdinRegularFile(), feed);
+            recorder.recordByTime(output, getFlushInterval(), isStdinRegularFile(), feed);
         }
     }
 
@@ -186,38 +205,52 @@ public final class RecordCommand extends Subcommand {
         try (SpoolDirectory directory = spoolDirectory.isPresent()
                 ? SpoolDirectory.openDirectory(spoolDirectory.get())
                 : SpoolDirectory.openDefaultDirectory(config.clusterId(), path.toString())) {
-            LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
-                    .withOperationTimeout(SPOOLED_TIMEOUT)
-                    .withFlushTimeout(SPOOLED_TIMEOUT));
             var spool =
                     new Spool(directory, config.clusterId(), path.toString(), spoolBytes.orElse(DEFAULT_SPOOL_BYTES));
             var splitter = new StreamSplitter(
-                    spool, names, flushInterval, InstantSource.system(), () -> System.nanoTime() / 1_000_000);
+                    spool,
+                    names,
+                    new FlushSchedule.Settings(getFlushInterval(), mayFlushBetweenKeyFrames),
+                    InstantSource.system(),
+                    () -> System.nanoTime() / 1_000_000);
             if (shouldDrain) {
                 splitter.endInput(false);
             }
             var recorder = new SpoolingRecorder(openStdin(), isStdinRegularFile(), spool, splitter);
             TerminationSignals.installHandlers(path.toString(), recorder::requestStop);
-            // Another recorder may own the feed, so the files of a drain form a feed of their own.
-            String feedName =
-                    shouldDrain ? path + "/drain-" + Long.toHexString(spool.getRecorderId()) : path.toString();
-            var uploader =
-                    new SegmentUploader(spool, new FeedClient(client.getAsyncClient()), feedName, names, length -> {
-                        recorder.recordAcknowledgement();
-                        Recorder.printAcknowledgement(stdout, length);
-                    });
             recorder.runRecording(() -> {
-                try {
-                    uploader.uploadSegments(
-                            shouldTakeOver ? Mode.TAKE_OVER : Mode.START, names.isSeries() && !shouldDrain);
-                    return true;
-                } catch (LeaseHeldException error) {
-                    throw new IOException(error.getMessage() + "; --take-over fences it", error);
-                }
+                uploadSpool(config, names, spool, splitter, recorder);
+                return true;
             });
-            // Not after a failure: in an outage a close waits for seconds, in which nobody reads the input.
-            client.close();
         }
+    }
+
+    /** Runs beside the thread that reads the input, because the client takes most of the start-up time. */
+    private void uploadSpool(
+            ClientConfig config, FileNames names, Spool spool, StreamSplitter splitter, SpoolingRecorder recorder)
+            throws IOException, InterruptedException {
+        LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
+                .withOperationTimeout(SPOOLED_TIMEOUT)
+                .withFlushTimeout(SPOOLED_TIMEOUT));
+        // Another recorder may own the feed, so the files of a drain form a feed of their own.
+        String feedName = shouldDrain ? path + "/drain-" + Long.toHexString(spool.getRecorderId()) : path.toString();
+        var uploader = new SegmentUploader(spool, new FeedClient(client.getAsyncClient()), feedName, names, length -> {
+            recorder.recordAcknowledgement();
+            Recorder.printAcknowledgement(stdout, length);
+        });
+        try {
+            uploader.uploadSegments(shouldTakeOver ? Mode.TAKE_OVER : Mode.START, names.isSeries() && !shouldDrain);
+        } catch (LeaseHeldException error) {
+            throw new IOException(error.getMessage() + "; --take-over fences it", error);
+        } catch (LeaseLostException error) {
+            if (uploader.handOverFeed()) {
+                // The successor has the rest of this stream, so no restart continues it.
+                splitter.endInput(false);
+            }
+            throw error;
+        }
+        // Not after a failure: in an outage a close waits for seconds, which would delay a restart.
+        client.close();
     }
 
     /** Closing a channel ends a blocked read without dropping bytes, which System.in cannot do. */

@@ -16,14 +16,15 @@ final class Segment {
 
     volatile long acknowledgedOffset;
 
-    /** The input up to here is in an earlier file. The next file repeats it only if later input needs its key frame. */
+    /**
+     * The input below this offset is stored in an earlier file. The next file repeats some of it only if later frames
+     * depend on a key frame in it.
+     */
     volatile long recoveredOffset;
-
-    /** The file holds no input beyond this offset. After a power loss it can hold bytes that the spool lacks. */
-    volatile long maxWrittenOffset = Long.MAX_VALUE;
 
     Segment(SegmentRecord record) {
         this.record = record;
+        this.recoveredOffset = record.getPreviousEndOffset();
         this.acknowledgedOffset = record.getCheckpoint().getOffset();
     }
 
@@ -31,7 +32,7 @@ final class Segment {
     long convertToOffset(long fileLength) {
         SpoolPosition start = record.getStart();
         return Math.min(
-                maxWrittenOffset,
+                record.hasMaxWrittenOffset() ? record.getMaxWrittenOffset() : Long.MAX_VALUE,
                 start.getOffset() + fileLength - start.getHeader().size());
     }
 

@@ -88,6 +88,14 @@ final class SegmentScanner implements SplitListener {
         return streamStartOffset + scanner.getBoundary();
     }
 
+    /** Returns -1 if no key frame has been scanned. Only MPEG-TS can start with other frames. */
+    long getFirstKeyFrameOffset() {
+        if (getFormat() == ContainerFormat.FRAGMENTED_MP4 || getFormat() == ContainerFormat.MATROSKA) {
+            return streamStartOffset;
+        }
+        return scanner.getFirstKeyFrameOffset() < 0 ? -1 : streamStartOffset + scanner.getFirstKeyFrameOffset();
+    }
+
     ContainerFormat getFormat() {
         return scanner.getFormat();
     }

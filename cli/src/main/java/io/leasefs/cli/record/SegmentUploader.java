@@ -25,14 +25,18 @@ import java.util.function.LongConsumer;
 /**
  * Copies the segments of a {@link Spool} to files, in order, on one thread.
  *
- * <p>Every failure has the same remedy, which is also how a restart begins: claim the feed, which fails after a takeover
- * and otherwise revokes this recorder's leases; wait for the recovered length; continue from there in a new file.
+ * <p>Every failure is handled by the same steps, with which a restart also begins: claim the feed, which fails after a
+ * takeover and otherwise revokes this recorder's leases; wait for the recovered length; continue from there in a new
+ * file.
  */
 final class SegmentUploader {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    /** A recovery that takes longer waits for a server or an operator, and the recording must not. */
+    /**
+     * A recovery that exceeds this timeout is waiting for a server or an operator, so the recording continues in a new
+     * file without it.
+     */
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(45);
 
     private static final int COPY_BYTES = 128 << 10;
@@ -47,6 +51,7 @@ final class SegmentUploader {
     private final FeedClient feeds;
     private final FeedOwner owner;
     private final FileOpener opener;
+    private final FeedHandover handover;
     private final LongConsumer acknowledgementListener;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(COPY_BYTES);
 
@@ -60,6 +65,7 @@ final class SegmentUploader {
                 .setRecorderId(spool.getRecorderId())
                 .build();
         opener = new FileOpener(feeds, owner, names);
+        handover = new FeedHandover(spool, feeds);
     }
 
     static boolean isPermanent(LeaseFsException error) {
@@ -72,17 +78,26 @@ final class SegmentUploader {
                 .setMode(firstMode)
                 .setRecorderId(owner.getRecorderId())
                 .setIsSeries(isSeries);
-        // A standby fences the other recorder only once it has a key frame of its own, so that no frame is in neither.
-        while (firstMode == Mode.TAKE_OVER && !spool.hasFlushTarget() && !spool.isDrained()) {
+        // A standby fences the other recorder only once it has a key frame of its own, so that every frame is in the
+        // file of at least one of the two.
+        while (firstMode == Mode.TAKE_OVER && !spool.hasNewFlushTargetOrEnd()) {
             Thread.sleep(POLL_INTERVAL.dividedBy(10));
         }
         String lastMessage = "";
         do {
             boolean isClaimed = false;
             try {
-                waitForResult(feeds.claimFeed(owner.getName(), claim.build()));
+                Mode mode = claim.getMode();
+                if (mode != Mode.RESUME) {
+                    handover.discardInputOfSuccessor();
+                }
+                FeedResult feed = waitForResult(feeds.claimFeed(owner.getName(), claim.build()));
                 isClaimed = true;
                 claim.setMode(Mode.RESUME);
+                if (mode == Mode.TAKE_OVER && feed.hasHandover()) {
+                    opener.openFirstFile();
+                    handover.startAfterPredecessor(!feed.getOpenFileIdsList().isEmpty());
+                }
                 uploadUntilDrained();
             } catch (LeaseFsException error) {
                 opener.abortFiles();
@@ -101,6 +116,19 @@ final class SegmentUploader {
             }
         } while (!spool.isDrained());
         opener.closeFiles();
+    }
+
+    /** After the loss of the feed, tells a successor where this recorder's files end. Returns false if there is none. */
+    boolean handOverFeed() throws IOException, InterruptedException {
+        if (!handover.hasSuccessor()) {
+            return false;
+        }
+        Segment segment = spool.waitForSegment(POLL_INTERVAL);
+        if (segment != null) {
+            handover.publishEnd(
+                    segment.record.getFileId() == 0 ? segment.acknowledgedOffset : waitForRecoveredOffset(segment));
+        }
+        return true;
     }
 
     private void uploadUntilDrained() throws IOException, InterruptedException {
@@ -130,6 +158,8 @@ final class SegmentUploader {
                 }
                 FlushTarget target = spool.waitForFlushTarget(segment, POLL_INTERVAL);
                 if (target == null) {
+                    // Fails if the writer has been fenced, so that a successor need not wait for the next flush.
+                    waitForResult(writer.write(buffer.limit(0)));
                     continue;
                 }
                 if (segment.record.getFileId() == 0) {
@@ -137,6 +167,7 @@ final class SegmentUploader {
                 }
                 copyBytes(segment.acknowledgedOffset, target.offset(), writer);
                 acknowledgementListener.accept(waitForResult(writer.flush()));
+                handover.recordFlush(segment, target.offset());
                 spool.acknowledgeFlush(segment, target);
             }
             // A file that is closed while the index still names it would be uploaded again after a crash.
@@ -148,10 +179,10 @@ final class SegmentUploader {
         opener.startClose(writer);
     }
 
-    private void startFile(Segment segment, OpenFile file) throws IOException {
+    private void startFile(Segment segment, OpenFile file) throws IOException, InterruptedException {
         spool.changeRecord(
                 segment, record -> record.setFileId(file.writer().getFileId()).setFileFeedName(owner.getName()));
-        spool.saveIndexIfStale();
+        spool.waitUntilIndexSaved();
         System.err.println("leasefs: recording " + file.path());
         waitForResult(file.writer().write(segment.record.getStart().getHeader().asReadOnlyByteBuffer()));
     }
@@ -163,7 +194,7 @@ final class SegmentUploader {
         }
     }
 
-    private void detachLostFile(Segment segment) throws IOException, InterruptedException {
+    private long waitForRecoveredOffset(Segment segment) throws IOException, InterruptedException {
         SegmentRecord record = segment.record;
         long recoveredOffset = segment.acknowledgedOffset;
         for (RecoveredFile file : waitForRecovery(record).getRecoveredFilesList()) {
@@ -172,6 +203,12 @@ final class SegmentUploader {
                         Math.max(record.getCheckpoint().getOffset(), segment.convertToOffset(file.getLength()));
             }
         }
+        return recoveredOffset;
+    }
+
+    private void detachLostFile(Segment segment) throws IOException, InterruptedException {
+        SegmentRecord record = segment.record;
+        long recoveredOffset = waitForRecoveredOffset(segment);
         // Only the frame after the recovered length tells whether the next file can start there.
         while (!spool.waitForInputAfter(segment, recoveredOffset, POLL_INTERVAL)) {
             opener.openFirstFile();

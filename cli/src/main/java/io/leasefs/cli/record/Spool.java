@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class Spool {
     private static final int MAX_DATA_FILE_BYTES = 4 << 20;
     private static final int MAX_SEGMENT_COUNT = 4096;
     private static final int MAX_FLUSH_TARGET_COUNT = 1024;
+    private static final int MIN_USABLE_DISK_BYTES = 64 << 20;
+    private static final int INDEX_RETRY_DELAY_MILLIS = 100;
+    private static final int SYNC_AGE_CALL_COUNT = 3;
 
     /** While the recorder catches up, one flush covers up to this much. */
     private static final int MAX_MERGED_FLUSH_BYTES = 16 << 20;
@@ -32,6 +36,9 @@ final class Spool {
     private final SpoolLog log;
     private final long capacityBytes;
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+    private final ArrayDeque<Long> recentEndOffsets = new ArrayDeque<>();
+    private final long restoredEndOffset;
+    private final boolean hasRestoredStream;
     private boolean isInputClosed;
     private boolean isIndexStale;
 
@@ -58,19 +65,40 @@ final class Spool {
             new SpoolLog(directory.getPath(), 1, 0).deleteAllFiles();
         }
         log = new SpoolLog(directory.getPath(), Math.min(MAX_DATA_FILE_BYTES, capacityBytes / 8), firstOffset);
-        index.getSegmentsList().forEach(this::restoreSegment);
+        for (SegmentRecord record : index.getSegmentsList()) {
+            restoreSegment(record);
+        }
+        // A killed recorder may have left seconds of input in the page cache.
+        log.syncBytes();
+        restoredEndOffset = log.getEndOffset();
+        hasRestoredStream = findLiveSegment() != null;
         saveIndex();
     }
 
-    private void restoreSegment(SegmentRecord record) {
+    private void restoreSegment(SegmentRecord record) throws IOException {
         if (record.getCheckpoint().getOffset() <= log.getEndOffset()) {
             var segment = new Segment(record);
-            segment.maxWrittenOffset = log.getEndOffset();
             segments.add(segment);
+            if (record.getFileId() != 0
+                    && !(record.hasMaxWrittenOffset() && record.getMaxWrittenOffset() < log.getEndOffset())) {
+                changeRecord(segment, builder -> builder.setMaxWrittenOffset(log.getEndOffset()));
+            }
             if (record.hasEndOffset()) {
-                endSegment(segment, Math.min(record.getEndOffset(), log.getEndOffset()));
+                endSegment(segment, findSurvivingEndOffset(record));
             }
         }
+    }
+
+    /** A power loss can cut the input inside a frame of a segment that had already ended. */
+    private long findSurvivingEndOffset(SegmentRecord record) throws IOException {
+        if (record.getEndOffset() <= log.getEndOffset()) {
+            return record.getEndOffset();
+        }
+        var scanner = new SegmentScanner(record);
+        while (scanner.scanStoredBytes(log)) {
+            scanner.drainEntryPoints();
+        }
+        return scanner.isTruncated() ? scanner.getBoundary() : scanner.getOffset();
     }
 
     Path getPath() {
@@ -79,6 +107,10 @@ final class Spool {
 
     SpoolLog getLog() {
         return log;
+    }
+
+    String getFeedName() {
+        return identity.getFeedName();
     }
 
     long getRecorderId() {
@@ -96,17 +128,93 @@ final class Spool {
     }
 
     synchronized long getUnacknowledgedBytes() {
+        return log.getEndOffset() - getAcknowledgedOffset();
+    }
+
+    private synchronized long getAcknowledgedOffset() {
         Segment segment = findFirstSegment();
-        return segment == null ? 0 : log.getEndOffset() - segment.acknowledgedOffset;
+        return segment == null ? log.getEndOffset() : segment.acknowledgedOffset;
+    }
+
+    /**
+     * Syncs the spool if it has bytes that arrived at least {@link #SYNC_AGE_CALL_COUNT} calls ago, and are neither
+     * acknowledged nor synced. While the cluster acknowledges promptly, the spool is therefore never synced. Only one
+     * thread may call it.
+     */
+    void syncOldInput() throws IOException {
+        recentEndOffsets.add(log.getEndOffset());
+        if (recentEndOffsets.size() > SYNC_AGE_CALL_COUNT
+                && recentEndOffsets.remove() > Math.max(log.getSyncedOffset(), getAcknowledgedOffset())) {
+            log.syncBytes();
+        }
     }
 
     /** Returns whether bytes are ready for the cluster, as opposed to the start of a frame. */
-    synchronized boolean hasFlushTarget() {
-        return segments.stream().anyMatch(segment -> !segment.flushTargets.isEmpty());
+    boolean hasFlushTarget() {
+        return hasFlushTargetAfter(-1);
     }
 
-    synchronized boolean hasSpace(int byteCount) {
-        return log.getStoredBytes() + byteCount <= capacityBytes && segments.size() < MAX_SEGMENT_COUNT;
+    /** Returns whether some of this process's input is ready for the cluster, or no more input can come. */
+    synchronized boolean hasNewFlushTargetOrEnd() {
+        return isInputClosed || !hasSpace() || hasFlushTargetAfter(restoredEndOffset);
+    }
+
+    private synchronized boolean hasFlushTargetAfter(long offset) {
+        return segments.stream()
+                .anyMatch(segment -> !segment.flushTargets.isEmpty()
+                        && segment.flushTargets.getLast().offset() > offset);
+    }
+
+    synchronized List<Segment> listSegments() {
+        return List.copyOf(segments);
+    }
+
+    /** Returns the segments that start in this process's input. */
+    synchronized List<Segment> listNewSegments() {
+        return segments.stream().filter(this::isNew).toList();
+    }
+
+    /** Returns the segments of earlier processes, or none if this process's input may continue the last of them. */
+    synchronized List<Segment> listRestoredSegments() {
+        return hasRestoredStream && !isInputClosed
+                ? List.of()
+                : segments.stream().filter(segment -> !isNew(segment)).toList();
+    }
+
+    private boolean isNew(Segment segment) {
+        return segment.record.getStart().getOffset() >= restoredEndOffset;
+    }
+
+    /** Discards this process's input before {@code entryPoint}. None of it may be in a file. */
+    synchronized void discardNewInputBefore(SpoolPosition entryPoint) throws InterruptedException {
+        for (Segment segment : listNewSegments()) {
+            if (segment.record.hasEndOffset() && segment.record.getEndOffset() <= entryPoint.getOffset()) {
+                removeSegment(segment);
+            } else if (segment.record.getStart().getOffset() < entryPoint.getOffset()) {
+                restartSegment(segment, entryPoint.getOffset(), entryPoint);
+            }
+        }
+    }
+
+    /** Discards the input of {@link #listRestoredSegments} from {@code offset} on, and returns its byte count. */
+    synchronized long discardRestoredInputFrom(long offset) throws InterruptedException {
+        for (Segment segment : listRestoredSegments()) {
+            if (segment.record.getStart().getOffset() >= offset) {
+                segments.remove(segment);
+            } else if (segment.record.getEndOffset() > offset) {
+                segment.flushTargets.removeIf(target -> target.offset() >= offset);
+                endSegment(segment, offset);
+            }
+        }
+        waitUntilIndexSaved();
+        return restoredEndOffset - offset;
+    }
+
+    /** A backlog leaves space on the disk for the indexes, without which no recorder can upload and delete its own. */
+    synchronized boolean hasSpace() {
+        return log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES <= capacityBytes
+                && segments.size() < MAX_SEGMENT_COUNT
+                && !(hasFlushTarget() && directory.getUsableBytes() < MIN_USABLE_DISK_BYTES);
     }
 
     synchronized Segment addSegment(SegmentRecord.Builder record) {
@@ -181,7 +289,10 @@ final class Spool {
         return result;
     }
 
-    /** Returns whether the segment has ended or has a flush target after {@code offset}, and otherwise waits a while. */
+    /**
+     * Returns whether the segment has ended or has a flush target after {@code offset}, and otherwise waits briefly for
+     * a change.
+     */
     @SuppressWarnings("WaitNotInLoop") // The caller polls.
     synchronized boolean waitForInputAfter(Segment segment, long offset, Duration timeout) throws InterruptedException {
         FlushTarget target = segment.flushTargets.peekLast();
@@ -192,7 +303,7 @@ final class Spool {
         return false;
     }
 
-    synchronized void acknowledgeFlush(Segment segment, FlushTarget target) throws IOException {
+    synchronized void acknowledgeFlush(Segment segment, FlushTarget target) {
         segment.acknowledgedOffset = target.offset();
         segment.flushTargets.removeIf(candidate -> candidate.offset() <= target.offset());
         if (target.entryPoint().getOffset() > segment.record.getCheckpoint().getOffset()) {
@@ -201,29 +312,52 @@ final class Spool {
                     .build();
         }
         if (log.hasFileBefore(getFirstNeededOffset())) {
-            saveIndex();
+            trySaveIndex();
         }
+    }
+
+    synchronized void moveStart(Segment segment, SpoolPosition entryPoint) {
+        segment.acknowledgedOffset = entryPoint.getOffset();
+        changeRecord(segment, record -> record.setStart(entryPoint).setCheckpoint(entryPoint));
     }
 
     /** Detaches a segment from its file, whose lease is lost. Its next file starts at {@code entryPoint}. */
     synchronized void restartSegment(Segment segment, long recoveredOffset, SpoolPosition entryPoint)
-            throws IOException {
-        segment.acknowledgedOffset = entryPoint.getOffset();
+            throws InterruptedException {
+        moveStart(segment, entryPoint);
         segment.recoveredOffset = recoveredOffset;
-        segment.maxWrittenOffset = Long.MAX_VALUE;
         segment.flushTargets.removeIf(target -> target.offset() <= recoveredOffset);
         changeRecord(
-                segment,
-                record -> record.setStart(entryPoint)
-                        .setCheckpoint(entryPoint)
-                        .clearFileId()
-                        .clearFileFeedName());
-        saveIndex();
+                segment, record -> record.clearMaxWrittenOffset().clearFileId().clearFileFeedName());
+        waitUntilIndexSaved();
     }
 
-    synchronized void removeSegment(Segment segment) throws IOException {
+    synchronized void removeSegment(Segment segment) throws InterruptedException {
+        dropSegment(segment);
+        waitUntilIndexSaved();
+    }
+
+    /** Like {@link #removeSegment}, but leaves the index stale. */
+    synchronized void dropSegment(Segment segment) {
         segments.remove(segment);
-        saveIndex();
+        isIndexStale = true;
+    }
+
+    /** Retries for as long as the disk is full or fails. {@link #saveIndexIfStale} reports the error meanwhile. */
+    synchronized void waitUntilIndexSaved() throws InterruptedException {
+        while (!trySaveIndex()) {
+            wait(INDEX_RETRY_DELAY_MILLIS);
+        }
+    }
+
+    private boolean trySaveIndex() {
+        try {
+            saveIndex();
+            return true;
+        } catch (IOException _) {
+            isIndexStale = true;
+            return false;
+        }
     }
 
     synchronized void saveIndexIfStale() throws IOException {

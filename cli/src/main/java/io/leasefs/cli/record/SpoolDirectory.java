@@ -67,6 +67,10 @@ final class SpoolDirectory implements Closeable {
         return path;
     }
 
+    long getUsableBytes() {
+        return path.toFile().getUsableSpace();
+    }
+
     Optional<SpoolIndex> readIndex() throws IOException {
         Path file = getIndexFile();
         if (Files.notExists(file)) {
@@ -93,8 +97,12 @@ final class SpoolDirectory implements Closeable {
                 .putInt(VERSION)
                 .putInt(Hashing.crc32c().hashBytes(body).asInt())
                 .put(body);
-        Path temporaryFile =
-                Files.write(path.resolve("index.tmp"), bytes.array(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Path temporaryFile = path.resolve("index.tmp");
+        try {
+            Files.write(temporaryFile, bytes.array(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        } catch (IOException error) {
+            throw new IOException("cannot write %s: %s".formatted(temporaryFile, error.getMessage()), error);
+        }
         DurableFiles.renamePath(temporaryFile, getIndexFile());
     }
 

@@ -20,24 +20,39 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * it, and any thread may read it.
  */
 final class SpoolLog {
+    static final int MAX_APPEND_BYTES = 64 << 10;
+
     private static final String FILE_PREFIX = "data-";
+
+    /** Below the 30 s after which Linux writes a dirty file back by default. */
+    private static final long MAX_FILE_AGE_NANOS = 20_000_000_000L;
 
     private final Path directory;
     private final long fileBytes;
     private final ConcurrentSkipListSet<Long> fileOffsets = new ConcurrentSkipListSet<>();
+    private final SocketStdin socketStdin;
+    private final SyncMarker syncMarker;
     private volatile long endOffset;
     private long syncedOffset;
+    private boolean isLastFileFinished;
+    private long lastFileNanoTime;
 
     /** Keeps the contiguous bytes from {@code firstOffset} on. Only a power loss leaves a gap. */
     SpoolLog(Path directory, long fileBytes, long firstOffset) throws IOException {
         this.directory = directory;
         this.fileBytes = fileBytes;
+        this.socketStdin = new SocketStdin(directory);
+        this.syncMarker = new SyncMarker(directory);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, FILE_PREFIX + "[0-9]".repeat(18))) {
             files.forEach(file ->
                     fileOffsets.add(Long.parseLong(file.getFileName().toString().substring(FILE_PREFIX.length()))));
         }
         long contiguousOffset = firstOffset;
+        long untrustedOffset = syncMarker.readUntrustedOffset();
         for (long fileOffset : fileOffsets) {
+            if (fileOffset >= untrustedOffset) {
+                truncateTrailingZeros(getFile(fileOffset));
+            }
             long fileEndOffset = fileOffset + Files.size(getFile(fileOffset));
             if (fileOffset <= contiguousOffset && fileEndOffset > contiguousOffset) {
                 contiguousOffset = fileEndOffset;
@@ -52,6 +67,10 @@ final class SpoolLog {
         return endOffset;
     }
 
+    long getSyncedOffset() {
+        return syncedOffset;
+    }
+
     long getStoredBytes() {
         return endOffset - Objects.requireNonNullElse(fileOffsets.ceiling(0L), endOffset);
     }
@@ -64,10 +83,13 @@ final class SpoolLog {
         source.position(source.limit());
     }
 
-    /** Appends what {@link StdinSplicer#moveBytes} can, and returns whether that was anything. */
-    synchronized boolean appendFromStdin(int maxByteCount) throws IOException {
+    /** Appends bytes of a pipe or socket on stdin so that a SIGKILL loses none, and returns false if it took none. */
+    synchronized boolean appendFromStdin() throws IOException {
+        if (socketStdin.appendBytes(this)) {
+            return true;
+        }
         long fileOffset = prepareLastFile();
-        int byteCount = StdinSplicer.moveBytes(getFile(fileOffset), endOffset - fileOffset, maxByteCount);
+        int byteCount = StdinSplicer.moveBytes(getFile(fileOffset), endOffset - fileOffset, MAX_APPEND_BYTES);
         endOffset += Math.max(0, byteCount);
         return byteCount > 0;
     }
@@ -83,7 +105,7 @@ final class SpoolLog {
 
     /** Makes the appended bytes survive a power loss. Only one thread may call it. */
     void syncBytes() throws IOException {
-        long offset = endOffset;
+        long offset = finishLastFile();
         long firstFileOffset = Objects.requireNonNullElse(fileOffsets.floor(syncedOffset), 0L);
         for (long fileOffset : fileOffsets.subSet(firstFileOffset, Math.max(firstFileOffset, offset))) {
             try (FileChannel channel = FileChannel.open(getFile(fileOffset), READ)) {
@@ -92,6 +114,7 @@ final class SpoolLog {
                 // The cluster has acknowledged the file meanwhile.
             }
         }
+        syncMarker.writeOffset(offset);
         syncedOffset = offset;
     }
 
@@ -110,14 +133,42 @@ final class SpoolLog {
         for (long fileOffset : fileOffsets) {
             deleteFile(fileOffset);
         }
+        syncMarker.deleteFile();
     }
 
+    /** A power loss can store an unsynced file's size without its last bytes, which then read as zeros. */
+    private static void truncateTrailingZeros(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == 0) {
+            length--;
+        }
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.truncate(length);
+        }
+    }
+
+    private synchronized long finishLastFile() {
+        isLastFileFinished = true;
+        return endOffset;
+    }
+
+    /**
+     * Never continues a file that may be on disk. ext4 can store the new size of such a file without the rest of its last
+     * block, so that it ends in zeros after a power loss.
+     */
     private long prepareLastFile() throws IOException {
-        if (fileOffsets.isEmpty() || endOffset - fileOffsets.last() >= fileBytes) {
+        long lastFileBytes = fileOffsets.isEmpty() ? fileBytes : endOffset - fileOffsets.last();
+        boolean mayBeOnDisk = isLastFileFinished || System.nanoTime() - lastFileNanoTime > MAX_FILE_AGE_NANOS;
+        if (lastFileBytes >= fileBytes || (lastFileBytes > 0 && mayBeOnDisk)) {
             Files.createFile(
                     getFile(endOffset),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             fileOffsets.add(endOffset);
+        }
+        if (fileOffsets.last() == endOffset) {
+            isLastFileFinished = false;
+            lastFileNanoTime = System.nanoTime();
         }
         return fileOffsets.last();
     }

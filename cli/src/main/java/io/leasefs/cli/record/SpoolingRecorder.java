@@ -18,13 +18,13 @@ import java.util.concurrent.FutureTask;
  * waits only while the spool is full. The calling thread runs the timers and reports outages.
  */
 final class SpoolingRecorder {
-    private static final int READ_BYTES = 64 << 10;
     private static final Duration TICK = Duration.ofMillis(50);
 
-    /** From this delay of the cluster on, the spool is synced at this interval. Otherwise it rarely reaches the disk. */
-    private static final long SYNC_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long SYNC_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** From this delay of the cluster on, the outage is reported, and a stop no longer waits. */
+    /**
+     * Once an acknowledgement is this late, the recorder reports an outage, and a stop no longer waits for the cluster.
+     */
     private static final Duration OUTAGE_DELAY = Duration.ofSeconds(10);
 
     private final ReadableByteChannel input;
@@ -80,7 +80,7 @@ final class SpoolingRecorder {
 
     /** Returns the number of bytes that a truncated input had after its last boundary. */
     private long copyInput() throws IOException, InterruptedException {
-        ByteBuffer buffer = ByteBuffer.allocateDirect(READ_BYTES);
+        ByteBuffer buffer = ByteBuffer.allocateDirect(SpoolLog.MAX_APPEND_BYTES);
         try {
             boolean hasEnded = false;
             while (!hasEnded && waitForSpace()) {
@@ -101,13 +101,14 @@ final class SpoolingRecorder {
     }
 
     private boolean waitForSpace() throws IOException, InterruptedException {
-        while (!splitter.isStopped() && !spool.hasSpace(READ_BYTES)) {
+        while (!splitter.isStopped() && !spool.hasSpace()) {
             if (splitter.exceedsSpool()) {
                 throw new IOException(
                         "it has no boundary within the --spool-size of " + Units.formatSize(spool.getCapacityBytes()));
             }
-            if (getDelayNanos() > SYNC_DELAY_NANOS) {
-                reportSpoolProblem("the spool is full; stdin is not read until the cluster takes data again");
+            if (getDelayNanos() > SYNC_INTERVAL_NANOS) {
+                reportSpoolProblem(
+                        "the spool is full, or its disk is; stdin is not read until the cluster takes data again");
             }
             Thread.sleep(TICK.dividedBy(10));
         }
@@ -117,7 +118,7 @@ final class SpoolingRecorder {
     /** Returns false if stdin must be read. After a failure the timers repeat what remains to be done. */
     private boolean spliceBytes() throws InterruptedException {
         try {
-            return splitter.addBytesFromStdin(READ_BYTES);
+            return splitter.addBytesFromStdin();
         } catch (IOException error) {
             reportWriteFailure(error);
             Thread.sleep(TICK);
@@ -147,8 +148,8 @@ final class SpoolingRecorder {
         }
         try {
             splitter.runTimers();
-            if (getDelayNanos() > SYNC_DELAY_NANOS && System.nanoTime() - lastSyncNanoTime > SYNC_DELAY_NANOS) {
-                spool.getLog().syncBytes();
+            if (System.nanoTime() - lastSyncNanoTime > SYNC_INTERVAL_NANOS) {
+                spool.syncOldInput();
                 lastSyncNanoTime = System.nanoTime();
             }
         } catch (IOException error) {

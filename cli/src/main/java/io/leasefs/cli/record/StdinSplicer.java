@@ -10,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -20,6 +21,8 @@ import java.time.Duration;
 final class StdinSplicer {
     private static final int STDIN = 0;
     private static final short POLLIN = 1;
+    private static final int MSG_PEEK = 2;
+    private static final int MSG_DONTWAIT = 0x40;
     private static final int O_WRONLY = 1;
     private static final int SPLICE_F_NONBLOCK = 2;
 
@@ -30,7 +33,26 @@ final class StdinSplicer {
     private static final MethodHandle SPLICE = findFunction(
             "splice", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
+    private static final MethodHandle RECV =
+            findFunction("recv", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
     private StdinSplicer() {}
+
+    /**
+     * Fills the start of the direct buffer {@code target} from a socket on stdin without waiting, and returns the byte count.
+     * It is below 1 if stdin has no bytes or is no socket.
+     */
+    static int receiveBytes(ByteBuffer target, boolean shouldConsume) {
+        try {
+            return (int) (long) RECV.invokeExact(
+                    STDIN,
+                    MemorySegment.ofBuffer(target),
+                    (long) target.remaining(),
+                    MSG_DONTWAIT | (shouldConsume ? 0 : MSG_PEEK));
+        } catch (Throwable error) {
+            throw new LinkageError("cannot call recv", error);
+        }
+    }
 
     /** Returns whether stdin has bytes or has ended. */
     static boolean waitForInput(Duration timeout) {

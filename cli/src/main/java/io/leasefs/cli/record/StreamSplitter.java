@@ -7,9 +7,7 @@ import io.leasefs.client.recording.ContainerFormat;
 import io.leasefs.client.recording.EntryPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +43,7 @@ final class StreamSplitter {
     StreamSplitter(
             Spool spool,
             FileNames names,
-            Optional<Duration> flushInterval,
+            FlushSchedule.Settings flushSettings,
             InstantSource wallClock,
             LongSupplier monotonicMillis)
             throws IOException {
@@ -53,7 +51,7 @@ final class StreamSplitter {
         this.names = names;
         this.wallClock = wallClock;
         this.monotonicMillis = monotonicMillis;
-        this.schedule = new FlushSchedule(flushInterval, monotonicMillis.getAsLong());
+        this.schedule = new FlushSchedule(flushSettings, monotonicMillis.getAsLong());
         Segment segment = spool.findLiveSegment();
         if (segment != null) {
             var restoredStream = new LiveStream(segment);
@@ -72,10 +70,13 @@ final class StreamSplitter {
         runTimers();
     }
 
-    /** Stores some of the bytes that a pipe on stdin has, and returns false if it stored none. */
-    synchronized boolean addBytesFromStdin(int maxByteCount) throws IOException {
+    /** Stores some of the bytes that a pipe or socket on stdin has, and returns false if stdin must be read instead. */
+    synchronized boolean addBytesFromStdin() throws IOException {
+        if (isStopped) {
+            return true;
+        }
         prepareSegment();
-        boolean hasAdded = spool.getLog().appendFromStdin(maxByteCount);
+        boolean hasAdded = spool.getLog().appendFromStdin();
         runTimers();
         return hasAdded;
     }
@@ -90,7 +91,7 @@ final class StreamSplitter {
                 && (live == null
                         || live.isRestored
                         || nowMillis >= stopDeadlineMillis
-                        || !shouldStopAtKeyFrame(live, nowMillis))) {
+                        || !schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis))) {
             stopAtBoundary();
         } else if (live != null && !live.segment.record.getIsRemainder() && schedule.isFlushDue(nowMillis)) {
             long offset = schedule.mayFlushAtBoundary(live.scanner.getFormat(), nowMillis)
@@ -195,7 +196,13 @@ final class StreamSplitter {
         live.scanner.applyReplacements(spool.getLog());
         for (EntryPoint entryPoint : live.scanner.drainEntryPoints()) {
             live.lastEntryPoint = SegmentScanner.convertToPosition(entryPoint);
-            schedule.recordEntryPoint(entryPoint.offset());
+            schedule.recordEntryPoint(entryPoint.offset(), monotonicMillis.getAsLong());
+            SegmentRecord record = live.segment.record;
+            if (entryPoint.offset() > record.getStart().getOffset()
+                    && entryPoint.offset() <= record.getPreviousEndOffset()
+                    && !entryPoint.isStreamStart()) {
+                spool.moveStart(live.segment, live.lastEntryPoint);
+            }
             if (isStopped
                     || entryPoint.offset() <= live.segment.record.getStart().getOffset()) {
                 continue;
@@ -209,14 +216,6 @@ final class StreamSplitter {
         }
     }
 
-    /** Until the second key frame, the header for a file that starts at a boundary is not known. */
-    private boolean shouldStopAtKeyFrame(LiveStream live, long nowMillis) {
-        boolean isHeaderUnknown =
-                !isHeaderless(live) && live.lastEntryPoint.getHeader().isEmpty();
-        return schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis)
-                || (isHeaderUnknown && !schedule.isInputIdle(nowMillis));
-    }
-
     private void stopAtBoundary() {
         isStopped = true;
         LiveStream live = stream;
@@ -225,23 +224,21 @@ final class StreamSplitter {
         }
         long boundary = live.scanner.getBoundary();
         spool.endSegment(live.segment, boundary);
-        boolean isEntryPoint = live.scanner.getFormat() != ContainerFormat.MPEG_TS
-                && schedule.isBoundaryEntryPoint()
-                && !live.lastEntryPoint.getHeader().isEmpty();
-        SpoolPosition start = isEntryPoint || isHeaderless(live)
+        SpoolPosition start = isHeaderless(live)
                 ? live.lastEntryPoint.toBuilder().setOffset(boundary).build()
                 : live.lastEntryPoint;
         if (isHeaderless(live) && boundary == spool.getLog().getEndOffset()) {
             stream = null;
         } else {
             live.segment = addSegment(start, live.segment.record.getStreamStartOffset());
+            spool.changeRecord(live.segment, record -> record.setPreviousEndOffset(boundary));
         }
     }
 
-    private long endStream(LiveStream live, boolean isComplete) throws IOException {
+    private long endStream(LiveStream live, boolean isComplete) {
         long streamEndOffset = live.scanner.getOffset();
         if (live.segment.record.getIsRemainder()) {
-            spool.removeSegment(live.segment);
+            spool.dropSegment(live.segment);
             return 0;
         }
         long endOffset = isComplete || !live.scanner.isTruncated() ? streamEndOffset : live.scanner.getBoundary();
@@ -267,7 +264,10 @@ final class StreamSplitter {
                 .setIsRemainder(isStopped));
     }
 
-    /** The spool keeps the input from the checkpoint on, so a stream without key frames must not hold it back. */
+    /**
+     * The spool keeps the input from the checkpoint on, so the checkpoint must also advance in a stream without key
+     * frames.
+     */
     private SpoolPosition selectCheckpoint(LiveStream live, long flushOffset) {
         if (isHeaderless(live) || flushOffset - live.lastEntryPoint.getOffset() > spool.getCapacityBytes() / 4) {
             live.lastEntryPoint =

@@ -4,39 +4,47 @@ import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
 import static io.leasefs.testkit.Clips.H264_AND_AAC;
 import static io.leasefs.testkit.Clips.MATROSKA;
 import static io.leasefs.testkit.Clips.MPEG_TS;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits real clips on a simulated clock. A map stands in for the cluster, and loses no acknowledged byte. */
 class StreamSplitterTest {
     private static final int CLIP_SECONDS = 8;
     private static final int STEP_COUNT = 25 * CLIP_SECONDS;
+    private static final SeededContent CONTENT = new SeededContent(1);
     private static final FileNames NAMES = FileNames.createSeries("/%M%S", Duration.ofSeconds(3));
 
     private final Map<Long, ByteString> filesById = new LinkedHashMap<>();
     private final List<String> paths = new ArrayList<>();
+    private FlushSchedule.Settings flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, false);
     private long nowMillis;
     private SpoolDirectory spoolDirectory;
     private Spool spool;
@@ -49,8 +57,8 @@ class StreamSplitterTest {
     void startRecorder() throws IOException {
         spoolDirectory = SpoolDirectory.openDirectory(directory.resolve("spool"));
         spool = new Spool(spoolDirectory, "cluster", NAMES.pattern(), 1 << 20);
-        splitter = new StreamSplitter(
-                spool, NAMES, Optional.empty(), () -> Instant.ofEpochMilli(nowMillis), () -> nowMillis);
+        splitter =
+                new StreamSplitter(spool, NAMES, flushSettings, () -> Instant.ofEpochMilli(nowMillis), () -> nowMillis);
     }
 
     @AfterEach
@@ -105,6 +113,29 @@ class StreamSplitterTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"25,100,false,0", "175,1000,false,0", "175,1000,true,100"})
+    void repeatsFramesAfterCrashOnlyIfFlushesMayFallBetweenKeyFrames(
+            int keyFrameInterval, int flushMillis, boolean mayFlushBetweenKeyFrames, int minRepeatedCount)
+            throws Exception {
+        byte[] clip =
+                Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 50k -b:a 32k -g " + keyFrameInterval + MPEG_TS);
+        flushSettings = new FlushSchedule.Settings(Duration.ofMillis(flushMillis), mayFlushBetweenKeyFrames);
+        restartRecorder();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == 160) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        List<String> frames = decodeAllFiles();
+        assertThat(frames).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(frames.size() - STEP_COUNT).isBetween(minRepeatedCount, mayFlushBetweenKeyFrames ? 175 : 0);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
     void startsNewFileIfEncoderRestartedToo(String format) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
@@ -121,20 +152,148 @@ class StreamSplitterTest {
                 .endsWith(clipFrames.toArray(String[]::new));
     }
 
-    @Test
-    void stopAfterFirstFragmentRepeatsNoFrame() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {23, 31, 40})
+    void repeatsNoFrameOfMatroskaWhoseClustersEndBySize(int crashStep) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -cluster_size_limit 25000" + MATROSKA);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == crashStep) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void stopAfterFirstFragmentRepeatsNoFrame(int idleMillis) throws Exception {
         ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4));
         int secondFragmentIndex = Clips.findFragment(clip.toByteArray(), 1);
         splitter.addBytes(clip.substring(0, secondFragmentIndex).asReadOnlyByteBuffer());
+        nowMillis += idleMillis;
         splitter.requestStop();
         splitter.runTimers();
-        splitter.addBytes(clip.substring(secondFragmentIndex, clip.size() / 2).asReadOnlyByteBuffer());
+        int stopIndex = splitter.isStopped() ? secondFragmentIndex : clip.size() / 2;
+        splitter.addBytes(clip.substring(secondFragmentIndex, stopIndex).asReadOnlyByteBuffer());
         finishRecording();
         restartRecorder();
-        splitter.addBytes(clip.substring(clip.size() / 2).asReadOnlyByteBuffer());
+        splitter.addBytes(clip.substring(stopIndex).asReadOnlyByteBuffer());
         finishRecording();
 
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
+    void identifiesKeyFramesInStreamOfAnotherEncoder(String format) throws Exception {
+        Path camera = Files.write(directory.resolve("camera"), Clips.encodeClip(6, H264_AND_AAC + MPEG_TS));
+        String options = " -c:v copy -c:a aac" + format + " -";
+        splitter.addBytes(ByteBuffer.wrap(Clips.runFfmpeg("-i " + camera + " -ss 1.5" + options)));
+        splitter.endInput(false);
+        var samples = new ArrayList<ByteString>();
+        for (FrameGroup group : FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE)) {
+            samples.add(group.takeSample(spool.getLog()));
+        }
+        uploadSpool();
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(Clips.runFfmpeg("-i " + camera + " -t 5" + options)));
+        List<FrameGroup> groups = FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE);
+
+        assertThat(samples).hasSize(4);
+        for (int index = 0; index < 3; index++) {
+            assertThat(FrameGroup.findGroup(spool.getLog(), groups, samples.get(index)))
+                    .contains(groups.get(index + 2));
+        }
+        assertThat(FrameGroup.findGroup(spool.getLog(), groups.subList(0, 5), samples.getLast()))
+                .isEmpty();
+        assertThat(FrameGroup.findGroup(spool.getLog(), List.of(groups.get(2), groups.get(2)), samples.getFirst()))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6})
+    void findsOnlyTrueKeyFramesInStreamThatIsJoinedBeforeItsTables(int frameIndex) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -pat_period 0.4 -sdt_period 0.4" + MPEG_TS);
+        List<Integer> frameOffsets = Clips.findVideoFrames(clip);
+        int startOffset = frameOffsets.get(frameIndex) - 100;
+        splitter.addBytes(ByteBuffer.wrap(clip, startOffset, clip.length - startOffset));
+
+        assertThat(FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE))
+                .extracting(group -> (int) group.keyFrameOffset() + startOffset)
+                .containsExactly(frameOffsets.get(25), frameOffsets.get(50));
+    }
+
+    @Test
+    void keepsNewInputThatReusesOffsetsLostInPowerLoss() throws Exception {
+        nowMillis += 1000;
+        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 100_000)));
+        uploadSpool();
+        try (var channel = FileChannel.open(directory.resolve("spool/data-" + "0".repeat(18)), WRITE)) {
+            channel.truncate(20_000);
+        }
+        // The cluster is down, so this recorder does not learn the recovered length.
+        stopRecorder();
+        startRecorder();
+        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(100_000, 100_000)));
+        restartRecorder();
+        finishRecording();
+
+        assertThat(ByteString.copyFrom(filesById.values()).toByteArray()).isEqualTo(CONTENT.generateBytes(0, 200_000));
+    }
+
+    @Test
+    void repeatsNoByteOfFileThatWasCreatedAfterRestart() throws Exception {
+        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 1000)));
+        restartRecorder();
+        nowMillis += 1000;
+        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(1000, 1000)));
+        uploadSpool();
+
+        assertThat(requireNonNull(spool.findLiveSegment()).convertToOffset(2000))
+                .isEqualTo(2000);
+    }
+
+    @Test
+    void syncsOnlyInputThatStaysUnacknowledged() throws Exception {
+        for (int second = 0; second < 10; second++) {
+            nowMillis += 1000;
+            splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(second * 1000L, 1000)));
+            spool.syncOldInput();
+            if (second < 5) {
+                uploadSpool();
+            }
+            assertThat(spool.getLog().getSyncedOffset()).isEqualTo(second < 8 ? 0 : 9000);
+        }
+        assertThat(directory.resolve("spool/data-000000000000009000"))
+                .as("the input after a sync starts a new file")
+                .hasSize(1000);
+    }
+
+    @Test
+    void endsAtFrameBoundaryIfPowerLossCutsEndedSegment() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
+        for (int step = 0; spool.listSegments().size() < 2; step++) {
+            addStep(clip, step);
+        }
+        long survivingBytes = spool.listSegments().getFirst().record.getEndOffset() - 100;
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("spool"), "data-*")) {
+            for (Path file : files) {
+                long fileOffset = Long.parseLong(file.getFileName().toString().substring("data-".length()));
+                byte[] bytes = Files.readAllBytes(file);
+                Files.write(file, Arrays.copyOf(bytes, Math.clamp(survivingBytes - fileOffset, 0, bytes.length)));
+            }
+        }
+        restartRecorder();
+        finishRecording();
+
+        assertThat(filesById.values())
+                .singleElement()
+                .satisfies(file -> assertThat(file.size() % 188).isZero());
+        assertThat(decodeAllFiles()).isNotEmpty().isSubsetOf(decodeFrames(ByteString.copyFrom(clip)));
     }
 
     @Test

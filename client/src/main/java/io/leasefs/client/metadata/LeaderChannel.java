@@ -2,6 +2,7 @@ package io.leasefs.client.metadata;
 
 import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.ExtendedRequests;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls go only to a server that has answered a ping as the leader, so an edit that found no leader is known not
  * to have been applied. While a call is late and the leader is silent, all servers are pinged in parallel, and the
  * calls move to whichever answers as the leader; no timeout has to expire first. Without calls there are no timers and
- * no pings, and only the leader's connection stays open.
+ * no pings, and only the leader's connection stays open, unless the client is writing.
  *
  * <p>Most clients of a failed leader have only a renewal pending, which can wait for a part of the lease timeout. They
  * search after a random delay and one server at a time, because a connection costs as much as hundreds of calls.
@@ -60,10 +61,16 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private long lastCallId;
     private long leaderFoundNanos;
 
-    /** That of the latest session. The initial value is that of the default lease timeout. */
+    /** Both times are readings of the loop's clock, because {@code clock} does not advance while there are no calls. */
+    private long standbyStartNanos;
+
+    private long standbyEndNanos = Long.MIN_VALUE;
+
+    /** The renewal interval of the latest session. The initial value corresponds to the default lease timeout. */
     private long renewalIntervalNanos = Duration.ofMillis(7500).toNanos();
 
     private boolean isClosed;
+    private volatile boolean isLeaderAbsent;
 
     LeaderChannel(EventLoop loop, Network network, List<String> addresses, Token token) {
         this.token = token;
@@ -100,6 +107,28 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
     }
 
+    /**
+     * Keeps idle connections to the followers until after the next renewal, and opens at most one. A follower announces
+     * its election there, so a failover costs this client no search and the new leader no handshake. The client waits
+     * longer before it connects if it has just found the leader or if the follower has failed, because the servers may
+     * then be starting.
+     */
+    void keepStandbyConnections() {
+        standbyEndNanos = loop.getNanoTime() + 2 * renewalIntervalNanos;
+        if (loop.getNanoTime() >= standbyStartNanos) {
+            peers.values().stream()
+                    .filter(peer -> !peer.hasConnection()
+                            && (!peer.hasFailed() || loop.getRandom().nextBoolean()))
+                    .findFirst()
+                    .ifPresent(peer -> peer.sendPing(++lastCallId, 0));
+        }
+    }
+
+    /** Any thread may call it. */
+    boolean isLeaderAbsent() {
+        return isLeaderAbsent;
+    }
+
     static LeaseFsException createOverload(int callCount) {
         return LeaseFsException.create(ErrorCode.UNAVAILABLE, "the client has %d pending metadata calls", callCount);
     }
@@ -123,6 +152,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             forgetLeader();
             leader = peer;
             leaderFoundNanos = clock.getNanos();
+            standbyStartNanos = loop.getNanoTime() + renewalIntervalNanos;
             calls.forEach(call -> sendCall(peer, call));
         }
     }
@@ -154,7 +184,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             if (response.hasSession()) {
                 renewalIntervalNanos = Session.getRenewalIntervalNanos(response.getSession());
             }
-            if (!call.result.complete(response) && call.lateResultHandler != null) {
+            if (!call.result.complete(ExtendedRequests.explainRefusal(response)) && call.lateResultHandler != null) {
                 call.lateResultHandler.accept(response);
             }
         }
@@ -191,7 +221,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
         });
     }
 
-    /** One wrong address must not fail calls that the other servers would serve, so those get time to respond. */
+    /**
+     * One wrong address must not fail calls that the other servers would serve, so the other servers get time to
+     * respond.
+     */
     private void failRejectedCalls() {
         boolean haveAllFailed = peers.values().stream().allMatch(MetadataPeer::hasFailed);
         for (MetadataCall call : List.copyOf(calls)) {
@@ -234,7 +267,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
         call.attemptCount++;
         call.sendNanos = clock.getNanos();
         callsInFlight.put(call.callId, call);
-        peer.send(call.request.setCallId(call.callId).build());
+        peer.send(
+                ExtendedRequests.wrapRequest(call.request.setCallId(call.callId).build()));
     }
 
     /** NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */
@@ -246,7 +280,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         return call.result.isDone() && (call.lateResultHandler == null || !call.isPossiblyApplied());
     }
 
-    /** Looks for a leader as eagerly as {@code call} requires. */
+    /** Looks for a leader, immediately or after a delay, depending on the urgency of {@code call}. */
     private void probePeers(MetadataCall call) {
         long nowNanos = clock.getNanos();
         long waitNanos = nowNanos - call.startNanos;
@@ -325,9 +359,14 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (mostUrgentCall != null && calls.contains(mostUrgentCall)) {
             probePeers(mostUrgentCall);
         }
+        isLeaderAbsent = !calls.isEmpty()
+                && nowNanos - calls.iterator().next().startNanos >= MAX_SLOW_CALL_NANOS
+                && (leader == null || leader.getSilenceNanos(nowNanos) >= PROBE_DELAY_NANOS);
         if (calls.isEmpty()) {
             tickTimer = null;
-            peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
+            if (loop.getNanoTime() >= standbyEndNanos) {
+                peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
+            }
         } else {
             tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
         }

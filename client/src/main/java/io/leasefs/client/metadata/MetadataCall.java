@@ -29,7 +29,10 @@ final class MetadataCall {
     long startNanos;
     long sendNanos;
 
-    /** For a late renewal: the wait after which it looks for another leader, or 0 if that is not drawn yet. */
+    /**
+     * For a late renewal: the wait after which it looks for another leader, or 0 if that random wait has not been
+     * chosen yet.
+     */
     long searchDelayNanos;
 
     MetadataCall(MetadataRequest.Builder request, long timeoutNanos, CompletableFuture<MetadataResponse> result) {
@@ -47,7 +50,7 @@ final class MetadataCall {
         return request.hasEdit() && attemptCount > 0;
     }
 
-    /** Gives up. If the edit may have been applied, the failure is {@code OUTCOME_UNKNOWN}. */
+    /** Fails the call. If the edit may have been applied, the failure is {@code OUTCOME_UNKNOWN}. */
     void fail(LeaseFsException cause) {
         result.completeExceptionally(
                 isPossiblyApplied()

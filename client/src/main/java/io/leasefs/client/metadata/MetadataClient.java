@@ -94,6 +94,11 @@ public final class MetadataClient {
         });
     }
 
+    /** Returns whether calls have found no responsive leader for longer than a failover takes. */
+    public boolean isLeaderAbsent() {
+        return channel.isLeaderAbsent();
+    }
+
     /** Sends a request to the server at {@code address}, once. */
     public CompletableFuture<MetadataResponse> callServer(String address, MetadataRequest.Builder request) {
         return loop.submit(result -> {
@@ -176,7 +181,8 @@ public final class MetadataClient {
     private void applyInSession(Session session, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
         MetadataCall call = createEditCall(edit, operationTimeout.toNanos());
         if (edit.hasCreate() || edit.hasAppendPath() || edit.hasResumeUpload()) {
-            // Renewals would keep a lease forever that was granted without this client's knowledge.
+            // The edit may have granted a lease although its caller got no result. The session's renewals would keep
+            // that lease forever, so it is abandoned.
             call.lateResultHandler = response -> abandonGrant(session, response.getEditResult());
         }
         result.whenComplete((value, error) -> {

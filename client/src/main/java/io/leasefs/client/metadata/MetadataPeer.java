@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection to one metadata server, opened on demand, and what that server last said about itself. Thousands of
- * clients look for a leader at once, so pings are rare, and a connection is kept for as long as it may be good.
+ * clients look for a leader at once, so pings are rare, and a connection is kept for as long as it may still work.
  */
 final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** While the host acknowledges the pings. It is finite because a proxy acknowledges them for a lost server too. */
+    /**
+     * The timeout for a silent server whose host still acknowledges the pings at the TCP level. It is finite, because a
+     * TCP proxy also acknowledges them for a lost server.
+     */
     private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final long MIN_PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
@@ -205,8 +208,8 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
 
     @Override
     public void onClose(Failure cause) {
-        // A server that is loading its image knows no tokens yet. It closes each socket after the handshake,
-        // so a quick reconnect would only cost it another one.
+        // A server that is loading its image knows no tokens yet. It closes each socket after the handshake, so a quick
+        // reconnect would only cost it another handshake.
         reconnectDelayFactor = loop.getRandom().nextDouble(0.5, 1) * (isFollower ? 4 : 1);
         failureNanos = clock.getNanos();
         disconnect();

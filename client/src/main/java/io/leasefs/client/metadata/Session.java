@@ -40,6 +40,7 @@ public final class Session {
     private long lastRequestId;
     private long requestIdAtLastRenewal;
     private EventLoop.Timer renewalTimer;
+    private boolean hasAddedChunks;
     private boolean isAdmitting;
     private boolean isClosed;
     private volatile boolean isExpired;
@@ -136,6 +137,7 @@ public final class Session {
     }
 
     private void sendEdit(MetadataCall call) {
+        hasAddedChunks |= call.request.getEdit().hasAddChunks();
         long requestId = ++lastRequestId;
         pendingRequestIds.add(requestId);
         call.request
@@ -189,6 +191,9 @@ public final class Session {
         call.result.whenComplete((response, error) -> {
             if (!isClosed && (error != null || !detectExpiry(response)) && !isExpired) {
                 renewalTimer = scheduleRenewal();
+                if (error == null && hasAddedChunks && writerCount.get() > 0) {
+                    channel.keepStandbyConnections();
+                }
             }
         });
         channel.startCall(call);

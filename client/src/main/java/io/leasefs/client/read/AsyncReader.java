@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
@@ -137,10 +138,10 @@ public final class AsyncReader {
         return replicaRotation;
     }
 
-    CompletableFuture<Block> fetchBlock(long startOffset, long endOffset) {
+    CompletableFuture<Block> fetchBlock(long startOffset, long endOffset, ReadClass readClass) {
         return submit(result -> {
             renewer.recordRead(startOffset);
-            new BlockFetch(group, this, startOffset, endOffset, result).start();
+            new BlockFetch(group, this, startOffset, endOffset, readClass, result).start();
         });
     }
 

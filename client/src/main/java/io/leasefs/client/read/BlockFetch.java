@@ -3,6 +3,7 @@ package io.leasefs.client.read;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.ReadListener;
@@ -26,10 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches one range below the visible length, extent by extent. A replica that fails is followed by the next at
- * once, and one that is late by a hedged read; the first intact response wins. When the replicas are exhausted, the
- * extent is located again, which also renews the grant, until the operation timeout. A block that already has bytes
- * is returned short instead. Confined to the group's loop.
+ * Fetches one range below the visible length, extent by extent. If a replica fails, the next one is asked at once, and
+ * if it is late, the next one gets a hedged read; the first intact response wins. When the replicas are exhausted, the
+ * extent is located again, which also renews the grant, until the operation timeout. A block that already has bytes is
+ * returned short instead. Confined to the group's loop.
  */
 final class BlockFetch implements ClientLoop.Operation {
     /** How often every replica must fail its checksum before the damage is taken to be on disk, not in transit. */
@@ -40,6 +41,7 @@ final class BlockFetch implements ClientLoop.Operation {
     private final AsyncReader reader;
     private final long startOffset;
     private final long endOffset;
+    private final ReadClass readClass;
     private final CompletableFuture<Block> result;
     private final Block block;
     private final Backoff backoff;
@@ -51,12 +53,18 @@ final class BlockFetch implements ClientLoop.Operation {
     private boolean isFinished;
 
     BlockFetch(
-            ReaderGroup group, AsyncReader reader, long startOffset, long endOffset, CompletableFuture<Block> result) {
+            ReaderGroup group,
+            AsyncReader reader,
+            long startOffset,
+            long endOffset,
+            ReadClass readClass,
+            CompletableFuture<Block> result) {
         this.group = group;
         this.loop = group.getLoop().getEventLoop();
         this.reader = reader;
         this.startOffset = startOffset;
         this.endOffset = endOffset;
+        this.readClass = readClass;
         this.result = result;
         this.block = new Block(startOffset);
         this.backoff = new Backoff(loop, Duration.ofMillis(5), Duration.ofMillis(500));
@@ -91,7 +99,7 @@ final class BlockFetch implements ClientLoop.Operation {
                 .handleResult(
                         reader.listExtent(offset),
                         located -> {
-                            // A late response of an earlier round may have moved the fetch on.
+                            // A late response of an earlier round may have advanced the fetch.
                             if (!isFinished && round == null && offset == block.getEndOffset()) {
                                 startRound(located);
                             }
@@ -187,13 +195,19 @@ final class BlockFetch implements ClientLoop.Operation {
             }
             Source source = sources.get(requestCount++);
             sendRead(source);
-            timer = loop.schedule(group.getHedgeTimeout().getTimeoutNanos(requestCount - 1), () -> {
+            timer = loop.schedule(getHedgeDelayNanos(), () -> {
                 group.getSuspects().recordDelay(List.of(source.server()));
                 // If all replicas are merely slow, another round would only add to their load.
                 if (requestCount < sources.size() || failureCount > 0) {
                     readNextReplica();
                 }
             });
+        }
+
+        /** A caller that waits gets a second request sooner: for about 5% of the reads instead of 2%. */
+        private long getHedgeDelayNanos() {
+            long timeoutNanos = group.getHedgeTimeout(readClass).getTimeoutNanos(requestCount - 1);
+            return readClass == ReadClass.DEMAND ? timeoutNanos * 2 / 3 : timeoutNanos;
         }
 
         private void sendRead(Source source) {
@@ -209,26 +223,27 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setMayRefuse(source.mayRefuse())
                     .setGrant(reader.getLayout().getGrant())
                     .setLength((int) (limitOffset - offset));
-            group.getBalancer().readPackets(group.getLoop(), server.getAddress(), request, new ReadListener() {
-                @Override
-                public void onPackets(VerifiedPackets packets) {
-                    if (!isFinished && offset == block.getEndOffset()) {
-                        long latencyNanos = loop.getNanoTime() - startNanos;
-                        group.getHedgeTimeout().recordLatency(latencyNanos);
-                        group.getSuspects().recordResponse(List.of(server));
-                        acceptPackets(packets, limitOffset);
-                    }
-                }
+            group.getBalancer()
+                    .readPackets(group.getLoop(), readClass, server.getAddress(), request, new ReadListener() {
+                        @Override
+                        public void onPackets(VerifiedPackets packets) {
+                            if (!isFinished && offset == block.getEndOffset()) {
+                                long latencyNanos = loop.getNanoTime() - startNanos;
+                                group.getHedgeTimeout(readClass).recordLatency(latencyNanos);
+                                group.getSuspects().recordResponse(List.of(server));
+                                acceptPackets(packets, limitOffset);
+                            }
+                        }
 
-                @Override
-                public void onFailure(Failure failure) {
-                    if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
-                        handleRefusal(source);
-                    } else {
-                        handleFailure(source, failure);
-                    }
-                }
-            });
+                        @Override
+                        public void onFailure(Failure failure) {
+                            if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
+                                handleRefusal(source);
+                            } else {
+                                handleFailure(source, failure);
+                            }
+                        }
+                    });
         }
 
         /** A server whose disk is slow is asked again after the others, and then must not refuse. */
@@ -265,7 +280,7 @@ final class BlockFetch implements ClientLoop.Operation {
         }
 
         private void relocateExtent() {
-            // The caller may need only the bytes that have arrived, and the next ones may be lost for good.
+            // The caller may need only the bytes that have arrived, and the next ones may be lost permanently.
             if (offset > startOffset) {
                 reader.getLayout().removeExtent(extent);
                 completeBlock();

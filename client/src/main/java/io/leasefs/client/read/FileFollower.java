@@ -30,7 +30,8 @@ final class FileFollower implements FileObserver.Listener {
     }
 
     void waitForData(long offset, CompletableFuture<Long> result) {
-        // A follower that lags never has to wait, and without a leader a stopped observer could not start again.
+        // The observer keeps running between waits. A reader that lags behind the writer rarely waits, and a stopped
+        // observer could not restart during an outage of the leader.
         lastWaitNanos = group.getLoop().getEventLoop().getNanoTime();
         if (layout.getLength() > offset) {
             result.complete(layout.getLength());

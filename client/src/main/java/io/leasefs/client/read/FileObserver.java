@@ -238,7 +238,10 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         }
     }
 
-    /** A follower that watches a chunk and a reserve after it misses no switch, so it lists rarely. */
+    /**
+     * A following reader that watches both the active chunk and a reserved chunk sees the writer's switch between them,
+     * so it needs a new chunk list only rarely.
+     */
     private void scheduleList(boolean isListOutdated) {
         boolean isUrgent = isListOutdated || !isFollowing || countReceivingChunks() < 2;
         if (listCall != null || (listTimer != null && isUrgent == isListUrgent)) {

@@ -18,7 +18,10 @@ final class LayoutRenewer {
     /** A period without a new grant is followed by a renewal, so a grant is at most 20 s old. It is valid for 30 s. */
     private static final long PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** 10 minutes. Bounds the cost of a reader that is idle, or was dropped without a close. */
+    /**
+     * Renewals stop after 10 minutes without a read. This bounds the cost of a reader that is idle, or was dropped
+     * without a close.
+     */
     private static final int MAX_IDLE_PERIOD_COUNT = 60;
 
     private final ReaderGroup group;

@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.pipeline.QueryStream;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AccessGrant;
@@ -71,7 +72,7 @@ final class OpenChunkWatch {
         } else if (hedgeTimer == null && views.get(0).getState() != ReplicaView.State.CONTINUOUS) {
             hedgeTimer = group.getLoop()
                     .getEventLoop()
-                    .schedule(group.getHedgeTimeout().getTimeoutNanos(0), this::queryOtherMembers);
+                    .schedule(group.getHedgeTimeout(ReadClass.DEMAND).getTimeoutNanos(0), this::queryOtherMembers);
         }
     }
 

@@ -12,7 +12,7 @@ final class ReadAheadWindow {
     private static final long SAMPLE_BYTES = 2 * BASE_BYTES;
     private static final long WINDOW_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** 420 MB/s, which no disk that seeks delivers. */
+    /** A shorter sample means more than 420 MB/s, which no hard disk delivers. */
     private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(40).toNanos();
 
     private final LongSupplier clock;

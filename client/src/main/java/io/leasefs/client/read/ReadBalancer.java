@@ -3,6 +3,7 @@ package io.leasefs.client.read;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.read.ReadListener;
 import io.leasefs.protocol.read.VerifiedPackets;
 import io.leasefs.protocol.wire.Failure;
@@ -28,10 +29,16 @@ public final class ReadBalancer {
     }
 
     /** Must be called on {@code callerLoop}, where {@code listener} then runs unless the client closes first. */
-    void readPackets(ClientLoop callerLoop, String address, ReadRequest.Builder request, ReadListener listener) {
+    void readPackets(
+            ClientLoop callerLoop,
+            ReadClass readClass,
+            String address,
+            ReadRequest.Builder request,
+            ReadListener listener) {
         ClientLoop readLoop = selectLoop(callerLoop);
         var pendingRead = new PendingRead(callerLoop, readLoop, request.getLength(), listener);
-        runOnLoop(callerLoop, readLoop, () -> readLoop.getReadPool().readPackets(address, request, pendingRead));
+        runOnLoop(
+                callerLoop, readLoop, () -> readLoop.getReadPool(readClass).readPackets(address, request, pendingRead));
     }
 
     private ClientLoop selectLoop(ClientLoop callerLoop) {

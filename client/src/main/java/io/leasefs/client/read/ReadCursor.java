@@ -1,6 +1,7 @@
 package io.leasefs.client.read;
 
 import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import java.nio.ByteBuffer;
@@ -77,7 +78,8 @@ public final class ReadCursor implements AutoCloseable {
                 // Aligned blocks of a file without flushes share no packet, and none spans two chunks.
                 endOffset = Math.min(endOffset, (offset / Protocols.MAX_READ_BYTES + 1) * Protocols.MAX_READ_BYTES);
             }
-            // The demand is never charged, nor is one packet, which a server sends whole anyway.
+            // The memory budget is not charged for the bytes that the caller requested, nor for the rest of their
+            // packet, which a server sends whole anyway.
             long unchargedEndOffset = offset < demandEndOffset
                     ? Math.min(endOffset, Math.max(demandEndOffset, offset + Packets.MAX_PAYLOAD_BYTES))
                     : offset;
@@ -88,7 +90,8 @@ public final class ReadCursor implements AutoCloseable {
                 break;
             }
             long budgetBytes = endOffset - unchargedEndOffset;
-            blocks.add(new PendingBlock(endOffset, budgetBytes, reader.fetchBlock(offset, endOffset)));
+            ReadClass readClass = offset < demandEndOffset ? ReadClass.DEMAND : ReadClass.READ_AHEAD;
+            blocks.add(new PendingBlock(endOffset, budgetBytes, reader.fetchBlock(offset, endOffset, readClass)));
             offset = endOffset;
         }
         return blocks.element().result;

@@ -4,6 +4,7 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.AdaptiveTimeout;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
 public final class ReaderGroup {
+    private static final Duration MIN_HEDGE_TIMEOUT = Duration.ofMillis(50);
+
     /** The longest chunk list that a reader requests, and the unit in which it pages through a file. */
     static final int CHUNK_PAGE_SIZE = 256;
 
@@ -28,7 +31,8 @@ public final class ReaderGroup {
     private final ReadBalancer balancer;
     private final Duration operationTimeout;
     private final long readAheadBytes;
-    private final AdaptiveTimeout hedgeTimeout;
+    private final AdaptiveTimeout demandTimeout;
+    private final AdaptiveTimeout readAheadTimeout;
 
     public ReaderGroup(
             ClientLoop loop,
@@ -45,7 +49,8 @@ public final class ReaderGroup {
         this.balancer = balancer;
         this.operationTimeout = operationTimeout;
         this.readAheadBytes = readAheadBytes;
-        this.hedgeTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(50));
+        this.demandTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
+        this.readAheadTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
     }
 
     /** Creates a view of {@code parent} whose readers present {@code token}. */
@@ -57,7 +62,8 @@ public final class ReaderGroup {
         this.balancer = parent.balancer;
         this.operationTimeout = parent.operationTimeout;
         this.readAheadBytes = parent.readAheadBytes;
-        this.hedgeTimeout = parent.hedgeTimeout;
+        this.demandTimeout = parent.demandTimeout;
+        this.readAheadTimeout = parent.readAheadTimeout;
     }
 
     /**
@@ -81,7 +87,8 @@ public final class ReaderGroup {
                             ? new AsyncReader(this, observation.status().getInodeId(), layout, !observation.isExact())
                             : null);
         });
-        // The first list pins the file id. If that file is then deleted, another may have replaced it atomically.
+        // The first chunk list determines the file id. If that file is then deleted, another may have replaced it
+        // atomically.
         CompletableFuture<AsyncReader> reader =
                 attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
                         ? openReader(path, acceptsLowerBound)
@@ -139,7 +146,7 @@ public final class ReaderGroup {
         return readAheadBytes;
     }
 
-    AdaptiveTimeout getHedgeTimeout() {
-        return hedgeTimeout;
+    AdaptiveTimeout getHedgeTimeout(ReadClass readClass) {
+        return readClass == ReadClass.DEMAND ? demandTimeout : readAheadTimeout;
     }
 }

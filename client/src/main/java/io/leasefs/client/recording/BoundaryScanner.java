@@ -19,14 +19,20 @@ public final class BoundaryScanner {
     private static final Pattern MP4_SIGNATURE = Pattern.compile(
             "(?s)\\x00...(ftyp|styp|moov|moof|sidx|ssix|emsg|prft|free|skip|wide|uuid|meta|pdin|mdat|mfra)");
 
-    /** The usual start, with a table. The parser recognizes any other start once it has the whole header. */
+    /**
+     * The usual start of MPEG-TS: a packet with a table. The parser recognizes any other start once it has the whole
+     * header.
+     */
     private static final Pattern TRANSPORT_STREAM_SIGNATURE =
             Pattern.compile("(?s)\\x47\\x40[\\x00-\\x1f][\\x10-\\x3f]..");
 
     /** The id of the EBML header, or of a cluster. */
     private static final Pattern MATROSKA_SIGNATURE = Pattern.compile("\\x1A\\x45\\xDF\\xA3|\\x1F\\x43\\xB6\\x75");
 
-    /** Also the start of a block or block group. It is too short to be trusted at the start of a stream. */
+    /**
+     * Also matches the start of a block or block group. That signature is too short to identify the format at the start
+     * of a stream.
+     */
     private static final Pattern MATROSKA_CONTINUATION_SIGNATURE = Pattern.compile(("(?s)" + MATROSKA_SIGNATURE
                     + "|\\xA3SIZE[\\x81-\\x88]..[\\x00-\\x07\\x80-\\x87]|\\xA0SIZE\\xA1SIZE[\\x81-\\x88]")
             .replace("SIZE", "([\\x80-\\xFE]|[\\x40-\\x7F].|[\\x20-\\x3F]..|\\x10...|\\x01\\x00{4}...)"));
@@ -106,6 +112,16 @@ public final class BoundaryScanner {
     /** Returns an offset such that no offset between the last boundary and it can still become a boundary. */
     public long getSettledOffset() {
         return parser == null ? 0 : Math.max(getBoundary(), Math.min(offset, parser.getSettledOffset()));
+    }
+
+    /** Returns the offset of the first key frame, which need not be an entry point, or -1. It needs a listener. */
+    public long getFirstKeyFrameOffset() {
+        return results.getFirstKeyFrameOffset();
+    }
+
+    /** Returns how many frames of the first video stream have started. Only those of MPEG-TS are counted. */
+    public long getFrameCount() {
+        return results.getFrameCount();
     }
 
     public ContainerFormat getFormat() {

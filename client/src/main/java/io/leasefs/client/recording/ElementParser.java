@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * skipped, or collected as it arrives. After an invalid element, the data is unstructured up to the next signature.
  */
 abstract class ElementParser implements ContainerParser {
-    /** Bounds the bytes that a false size can keep from being flushed. */
+    /** Bounds the bytes that stay unflushed because of a corrupt element size. */
     static final long MAX_UNCONFIRMED_BYTES = 256 << 20;
 
     private static final int MAX_HEADER_BYTES = 16;

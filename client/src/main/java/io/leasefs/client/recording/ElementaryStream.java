@@ -26,7 +26,10 @@ final class ElementaryStream {
     private static final int VIDEO_STREAM_ID = 0xE0;
     private static final long UNDECLARED_LENGTH = Long.MAX_VALUE;
 
-    /** After this many units of a lower rank, the encoder must have changed. */
+    /**
+     * After this many PES packets of a lower rank, the encoder is assumed to have changed, and the lower rank is
+     * accepted.
+     */
     private static final int MAX_UNIT_COUNT_PER_FRAME = 1024;
 
     /** The candidates from this offset on depend on the next packet of this stream. */

@@ -15,7 +15,10 @@ final class FragmentedMp4Parser extends ElementParser {
     private static final int MOOV = 0x6D6F6F76;
     private static final int MOOF = 0x6D6F6F66;
 
-    /** If this many {@code moof} boxes follow one whose samples are still missing, its sizes were false. */
+    /**
+     * If this many {@code moof} boxes follow one whose samples are still missing, the sample sizes of that box are
+     * taken to be corrupt.
+     */
     private static final int MAX_INTERLEAVED_FRAGMENT_COUNT = 16;
 
     private Mp4Movie movie = Mp4Movie.UNKNOWN;

@@ -14,6 +14,9 @@ final class KeyFrameFinder {
     /** Covers the parameter sets and messages before a frame's first slice. */
     private static final int FRAME_PREFIX_BYTES = 8 << 10;
 
+    /** About 1 s. A stream that has no tables by then has none at all. */
+    private static final int MAX_FRAME_COUNT_BEFORE_TABLES = 32;
+
     /** A video PES packet of undeclared length without a timestamp. */
     private static final ByteString PES_HEADER = ByteString.fromHex("000001e00000800000");
 
@@ -41,6 +44,12 @@ final class KeyFrameFinder {
 
     void startFrame(ElementaryStream stream, TransportPacket packet, PacketLayout layout) {
         if (!results.hasListener()) {
+            return;
+        }
+        // In a stream that is joined before its program tables, every frame would look like a key frame.
+        if (results.getFrameCount() <= MAX_FRAME_COUNT_BEFORE_TABLES
+                && tables.getPackets().isEmpty()) {
+            frame = null;
             return;
         }
         Codec codec = stream.getCodec();

@@ -28,7 +28,7 @@ final class MatroskaParser extends ElementParser {
     private static final int CUES = 0x1C53BB6B;
     private static final int ATTACHMENTS = 0x1941A469;
 
-    /** Any other element is small, so a large one is damage. */
+    /** Every other element is small, so a larger size indicates corruption. */
     private static final Set<Integer> LARGE_ELEMENTS = Set.of(SIMPLE_BLOCK, BLOCK, VOID, CUES, ATTACHMENTS);
 
     private static final int MAX_SMALL_ELEMENT_BYTES = 8 << 20;

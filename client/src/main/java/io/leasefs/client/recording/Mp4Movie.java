@@ -19,7 +19,7 @@ record Mp4Movie(Map<Integer, SampleDefaults> defaultsByTrackId, int videoTrackId
 
     private static final int VIDEO_HANDLER = 0x76696465;
 
-    /** The entry count of each follows its version and flags. */
+    /** In each of these boxes, the entry count follows the version and the flags. */
     private static final List<String> SAMPLE_TABLES = List.of("stts", "ctts", "stsc", "stss", "stco", "co64");
 
     /** @throws IndexOutOfBoundsException if a box is too short for its fields */

@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Multiplex {
     /**
-     * About 5 s of video. A stream that is silent for this many frames of another has stopped. After this many frames
-     * of the primary stream without a boundary, its frame starts are the boundaries until there is a true one.
+     * About 5 s of video. A stream that is silent for this many frames of another has stopped. If the primary stream
+     * has this many frames without a boundary common to all streams, its own frame starts count as boundaries until a
+     * common one occurs.
      */
     private static final int MAX_FRAME_COUNT_PER_BOUNDARY = 128;
 
     /** A shorter stream may hold only tables, and players do not detect its format. */
     private static final int MIN_STREAM_BYTES = 12 * TransportPacket.PACKET_BYTES;
 
-    /** Bounds the bytes that an endless frame can keep from being flushed. */
+    /** Bounds the bytes that stay unflushed because of a frame that never ends. */
     private static final int MAX_BOUNDARY_DISTANCE_BYTES = 32 << 20;
 
     /** Leaves room for the bytes that the parser has not passed on yet. */
@@ -135,6 +136,7 @@ final class Multiplex {
             primaryStream = stream;
         }
         if (stream.equals(primaryStream)) {
+            results.addFrame();
             keyFrameFinder.startFrame(stream, packet, layout);
             primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
             if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY

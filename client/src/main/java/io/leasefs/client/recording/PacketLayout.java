@@ -36,8 +36,8 @@ enum PacketLayout {
 
     /**
      * Tests whether packets in this layout start with the sync byte at {@code syncIndex}. Valid headers do not suffice,
-     * because text and fixed-size records can repeat one at the right distance. One packet must also have content that
-     * they do not have.
+     * because text and fixed-size records can repeat one at the right distance. At least one packet must also have
+     * content that is specific to MPEG-TS.
      */
     Match matchPackets(ByteBuffer bytes, int syncIndex) {
         if (syncIndex - prefixBytes < bytes.position()) {

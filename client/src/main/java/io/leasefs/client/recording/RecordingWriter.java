@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /**
  * Writes a stream to a file with flush points at the stream's {@linkplain BoundaryScanner boundaries} only. One thread
@@ -27,6 +28,9 @@ public final class RecordingWriter {
 
     /** Its remaining bytes are those from {@code writtenOffset} on. Only the writing thread uses it. */
     private ByteBuffer tail = ByteBuffer.allocate(0);
+
+    /** Covers all bytes after the last boundary, including those already written. Only the writing thread uses it. */
+    private final CRC32C tailChecksum = new CRC32C();
 
     private long boundary;
     private long writtenOffset;
@@ -72,6 +76,11 @@ public final class RecordingWriter {
         return scanner.isTruncated();
     }
 
+    /** Returns the CRC32C of the bytes after the last boundary. */
+    public long getTailChecksum() {
+        return tailChecksum.getValue();
+    }
+
     /** Closes the file of a stream that has ended, with all of its bytes. */
     public void closeAtEnd() throws IOException {
         disableFlushes();
@@ -104,7 +113,10 @@ public final class RecordingWriter {
         if (scanner.getBoundary() > boundary) {
             boundary = scanner.getBoundary();
             writeUpTo(boundary, source);
+            tailChecksum.reset();
+            tailChecksum.update(tail.duplicate());
         }
+        tailChecksum.update(source.duplicate());
         if (endOffset - boundary > MAX_TAIL_BYTES) {
             startFlush();
             writeUpTo(scanner.getSettledOffset(), source);

@@ -11,6 +11,8 @@ final class ScanResults {
     private final @Nullable SplitListener listener;
     private long boundary;
     private int skippedKeyFrameCount;
+    private long firstKeyFrameOffset = -1;
+    private long frameCount;
 
     ScanResults(@Nullable SplitListener listener) {
         this.listener = listener;
@@ -34,7 +36,22 @@ final class ScanResults {
         boundary = Math.max(boundary, offset);
     }
 
+    long getFirstKeyFrameOffset() {
+        return firstKeyFrameOffset;
+    }
+
+    long getFrameCount() {
+        return frameCount;
+    }
+
+    void addFrame() {
+        frameCount++;
+    }
+
     void addKeyFrame(long offset, ByteString header) {
+        if (firstKeyFrameOffset < 0) {
+            firstKeyFrameOffset = offset;
+        }
         if (offset == boundary || (offset > boundary && ++skippedKeyFrameCount > MAX_SKIPPED_KEY_FRAME_COUNT)) {
             skippedKeyFrameCount = 0;
             addEntryPoint(new EntryPoint(offset, header, false));

@@ -7,8 +7,8 @@ public interface SplitListener {
     void addEntryPoint(EntryPoint entryPoint);
 
     /**
-     * The scanned bytes at {@code offset} hold an offset or a size that a split would falsify. The {@code
-     * replacement} has the same size, and is right with and without a split.
+     * The scanned bytes at {@code offset} hold an offset or a size that would be wrong after a split. The
+     * {@code replacement} has the same size, and is correct with and without a split.
      */
     void replaceBytes(long offset, ByteString replacement);
 }

@@ -19,10 +19,10 @@ final class TransportStreamParser implements ContainerParser {
     private static final PacketLayout[] LAYOUTS = PacketLayout.values();
     private static final int WINDOW_BYTES = 8 << 10;
 
-    /** Fewer packets can occur in other data by chance. */
+    /** The minimum for recognizing MPEG-TS. Fewer packets can occur in other data by chance. */
     private static final int CONFIRMATION_PACKET_COUNT = 12;
 
-    /** Shorter damage is part of a frame, and has no boundaries of its own. */
+    /** A damaged range that is shorter than this counts as part of a frame, and contains no boundary. */
     private static final int MAX_DAMAGE_BYTES = 64 << 10;
 
     private final ScanResults results;

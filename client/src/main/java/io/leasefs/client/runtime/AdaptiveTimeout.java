@@ -4,8 +4,9 @@ import io.leasefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 
 /**
- * Derives a timeout from the moving mean and deviation of observed latencies. They cover about 16 samples, or 3 s if
- * that is fewer, so that a client with a single feed notices an overload as soon as a busy one. Confined to one loop.
+ * Derives a timeout from the moving mean and deviation of observed latencies. Both cover about the last 16 samples, or
+ * the last 3 s if those have fewer samples, so that a client with a single feed notices an overload as soon as a busy
+ * one. Confined to one loop.
  */
 public final class AdaptiveTimeout {
     private static final long MAX_NANOS = Duration.ofSeconds(10).toNanos();

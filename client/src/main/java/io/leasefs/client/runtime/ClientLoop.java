@@ -27,7 +27,8 @@ public final class ClientLoop {
     private final EventLoop loop;
     private final ByteBufAllocator allocator;
     private final PipelinePool pipelinePool;
-    private final ReadPool readPool;
+    private final ReadPool demandPool;
+    private final ReadPool readAheadPool;
     private final Set<Operation> operations = new LinkedHashSet<>();
     private boolean isClosed;
 
@@ -35,7 +36,8 @@ public final class ClientLoop {
         this.loop = loop;
         this.allocator = allocator;
         this.pipelinePool = new PipelinePool(loop, network);
-        this.readPool = new ReadPool(loop, network, READ_TIMEOUT);
+        this.demandPool = new ReadPool(loop, network, READ_TIMEOUT);
+        this.readAheadPool = new ReadPool(loop, network, READ_TIMEOUT);
     }
 
     public EventLoop getEventLoop() {
@@ -50,8 +52,8 @@ public final class ClientLoop {
         return pipelinePool;
     }
 
-    public ReadPool getReadPool() {
-        return readPool;
+    public ReadPool getReadPool(ReadClass readClass) {
+        return readClass == ReadClass.DEMAND ? demandPool : readAheadPool;
     }
 
     /** Submits {@code task} from any thread, and returns false if the client is closed. */
@@ -104,7 +106,8 @@ public final class ClientLoop {
                         operation.fail(Failures.createClientClosed());
                     }
                     pipelinePool.close();
-                    readPool.close();
+                    demandPool.close();
+                    readAheadPool.close();
                 },
                 loop);
     }

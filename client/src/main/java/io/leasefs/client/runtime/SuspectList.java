@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * The chunk servers that recently failed or were late. Thread-safe, and only ever a hint.
+ * The chunk servers that recently failed or were late. Thread-safe. The list only affects the order in which replicas
+ * are tried.
  *
  * <p>A delay gives points to every server that may have caused it, and more if there is only one. A slow server
  * collects points from every pipeline that crosses it, and the others lose theirs when they next respond.

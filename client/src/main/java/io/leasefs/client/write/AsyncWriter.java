@@ -30,18 +30,18 @@ public final class AsyncWriter {
      * wholly or not at all.
      */
     public CompletableFuture<Void> write(ByteBuffer source) {
-        return writer.getBuffer().write(source);
+        return writer.buffer.write(source);
     }
 
     /** Makes the end of all earlier writes a flush point, and returns it once it is durable on three servers. */
     public CompletableFuture<Long> flush() {
-        return writer.getBuffer().flush();
+        return writer.buffer.flush();
     }
 
     /** Flushes, closes the file and returns its length. Repeated calls return the same outcome. */
     public CompletableFuture<Long> close() {
-        writer.getBuffer().close();
-        return writer.getCloseResult().copy();
+        writer.buffer.close();
+        return writer.closeResult.copy();
     }
 
     /** Reserves chunks now rather than at the first flush. Once the future completes, flushes need no leader. */
@@ -52,7 +52,7 @@ public final class AsyncWriter {
     /** Fails the stream without a further flush point. No effect once a close waits only for the leader. */
     public void abort() {
         LeaseFsException cause = LeaseFsException.create(ErrorCode.LEASE_LOST, "the stream was aborted");
-        writer.getBuffer().refuseCalls(cause);
+        writer.buffer.refuseCalls(cause);
         loop.trySubmit(() -> writer.abort(cause));
     }
 
@@ -62,7 +62,7 @@ public final class AsyncWriter {
 
     /** Returns the file offset after the last byte that was copied. */
     public long getPosition() {
-        return writer.getBuffer().getWrittenOffset();
+        return writer.buffer.getWrittenOffset();
     }
 
     /** Returns the last acknowledged flush point. */

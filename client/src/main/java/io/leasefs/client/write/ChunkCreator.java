@@ -1,6 +1,9 @@
 package io.leasefs.client.write;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.leasefs.client.write.CreationQueue.Stage;
+import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AddChunks;
@@ -11,7 +14,6 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,65 +27,55 @@ import org.jspecify.annotations.Nullable;
  * empty replicas, and only then is the chunk logged. Confined to the writer's loop.
  */
 final class ChunkCreator {
-    /** Above a failover. */
-    private static final long LEADER_ABSENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    interface Listener extends WriterChunk.Listener {
-        /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
-        void onChunkLogged(WriterChunk chunk);
+    /** @param formerSuspectIds those that the leader was asked to avoid, and used only for lack of others */
+    private record Attempt(WriterChunk chunk, long startNanos, Set<Long> formerSuspectIds) {}
 
-        void onAttemptFailed(LeaseFsException cause);
-    }
-
-    private record Attempt(WriterChunk chunk, long startNanos) {}
+    final CreationQueue queue = new CreationQueue();
 
     private final WriterGroup group;
     private final WriterLease lease;
-    private final Listener listener;
+    private final WriterChunk.Listener listener;
     private final EventLoop loop;
     private final LongSupplier waitClock;
-    private final CreationQueue queue = new CreationQueue();
 
     /** In index order, from {@code nextChunkIndex}. The edit of the first {@code loggingCount} is in flight. */
     private final List<Attempt> attempts = new ArrayList<>(0);
 
-    /** The members of an attempt that timed out without a suspect. Only the next attempt avoids them. */
-    private List<Long> avoidedIds = List.of();
+    /** Only the first allocation has them. */
+    private List<Long> preferredIds;
 
     private int loggingCount;
     private int nextChunkIndex;
     private long lastAttemptNumber;
-    private long lastCallNanos;
+
     private @Nullable CompletableFuture<MetadataResponse> allocation;
     private boolean isStopped;
 
     /** Creates an idle creator, which measures the age of its attempts with {@code waitClock}. */
-    ChunkCreator(WriterGroup group, WriterLease lease, int nextChunkIndex, LongSupplier waitClock, Listener listener) {
+    ChunkCreator(
+            WriterGroup group,
+            WriterLease lease,
+            int nextChunkIndex,
+            List<Long> preferredIds,
+            LongSupplier waitClock,
+            WriterChunk.Listener listener) {
         this.group = group;
         this.lease = lease;
         this.listener = listener;
         this.nextChunkIndex = nextChunkIndex;
+        this.preferredIds = preferredIds;
         this.waitClock = waitClock;
-        this.loop = group.getLoop().getEventLoop();
-    }
-
-    CreationQueue getQueue() {
-        return queue;
+        this.loop = group.eventLoop;
     }
 
     /** Returns the chunks that have a pipeline and are not logged yet. */
     List<WriterChunk> listChunks() {
-        return attempts.isEmpty()
-                ? List.of()
-                : attempts.stream().map(Attempt::chunk).toList();
+        return Lists.transform(attempts, Attempt::chunk);
     }
 
     boolean awaitsReplicas() {
         return attempts.size() > loggingCount;
-    }
-
-    boolean isLeaderAbsent() {
-        return (allocation != null || loggingCount > 0) && loop.getNanoTime() - lastCallNanos >= LEADER_ABSENCE_NANOS;
     }
 
     /** Allocations do not overlap, because each must know the pipelines before it. */
@@ -95,41 +87,42 @@ final class ChunkCreator {
     void createChunk(ReservePlanner.State state, Predicate<ReservePlanner.Chunk> filter) {
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
-                .addAllSuspectStorageIds(state.suspectIds())
-                .addAllSuspectStorageIds(avoidedIds);
-        avoidedIds = List.of();
+                .addAllPreferredStorageIds(preferredIds)
+                .addAllSuspectStorageIds(state.suspectIds());
+        if (state.isUrgent()) {
+            request.addAllSilentStorageIds(group.suspects.getSuspectIds(Cause.CONNECTION));
+        }
         for (ReservePlanner.Chunk chunk : state.chunks()) {
             Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
             chunk.memberIds().forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
         }
-        lastCallNanos = loop.getNanoTime();
-        allocation = group.getMetadata()
+        allocation = group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
-        group.getLoop().handleResult(allocation, response -> startAttempt(response.getPipeline(), filter), error -> {
+        preferredIds = List.of();
+        group.loop.handleResult(allocation, response -> startAttempt(response.getPipeline(), state, filter), error -> {
             allocation = null;
             reportFailure(error, true);
         });
     }
 
-    /** Probes, logs and discards attempts. A feed creates chunks so rarely that their observed latency may be stale. */
-    void advanceAttempts(boolean isUrgent, long maxBaseTimeoutNanos) {
+    /** Probes, logs and discards attempts.  */
+    void advanceAttempts(boolean isUrgent, PipelineHealth health) {
         if (!awaitsReplicas()) {
             return;
         }
-        long baseTimeoutNanos = Math.min(group.getCreateTimeout().getTimeoutNanos(0), maxBaseTimeoutNanos);
+
         var states = new ArrayList<CreationQueue.Attempt>();
         for (Attempt attempt : attempts) {
-            states.add(observeAttempt(attempt, states.size(), queue.getTimeoutNanos(baseTimeoutNanos)));
+            states.add(observeAttempt(attempt, states.size(), health));
         }
-        CreationQueue.Decision decision = queue.decideSteps(states, baseTimeoutNanos, isUrgent);
+        CreationQueue.Decision decision = queue.decideSteps(states, health, isUrgent);
         if (decision.keepCount() < attempts.size()) {
             WriterChunk chunk = attempts.get(decision.keepCount()).chunk;
             if (!chunk.isRetired()) {
-                avoidedIds = states.get(decision.keepCount()).hasNewSuspect() ? List.of() : chunk.getMemberIds();
                 queue.recordFailure(loop.getNanoTime(), true);
-                listener.onAttemptFailed(LeaseFsException.create(
-                        ErrorCode.TIMEOUT, "%s was not created in time", chunk.describeChunk()));
+                listener.onAttemptFailed(
+                        LeaseFsException.create(ErrorCode.TIMEOUT, "%s was not created in time", chunk));
             }
             discardAttempts(decision.keepCount());
         }
@@ -138,7 +131,7 @@ final class ChunkCreator {
         }
     }
 
-    /** Gives up every attempt. If one is logged all the same, the file's close or recovery seals it empty. */
+    /** Abandons every attempt. If one is nevertheless logged, the file's close or recovery seals it empty. */
     void stop() {
         isStopped = true;
         if (allocation != null) {
@@ -147,7 +140,7 @@ final class ChunkCreator {
         discardAttempts(0);
     }
 
-    private CreationQueue.Attempt observeAttempt(Attempt attempt, int index, long timeoutNanos) {
+    private CreationQueue.Attempt observeAttempt(Attempt attempt, int index, PipelineHealth health) {
         WriterChunk chunk = attempt.chunk;
         long nowNanos = waitClock.getAsLong();
         long ageNanos = nowNanos - attempt.startNanos;
@@ -155,15 +148,16 @@ final class ChunkCreator {
             Stage stage = index < loggingCount ? Stage.LOGGING : chunk.isRetired() ? Stage.BROKEN : Stage.CREATED;
             return new CreationQueue.Attempt(stage, ageNanos, false);
         }
-        if (ageNanos >= timeoutNanos / 2) {
-            chunk.probePipeline(attempt.startNanos, nowNanos);
-            chunk.suspectSilentMember(attempt.startNanos, nowNanos - timeoutNanos / 3);
+        if (ageNanos >= health.getProbeDelayNanos()) {
+            chunk.probePipeline(health, nowNanos - ageNanos / 2, 0, nowNanos);
+            chunk.suspectSilentMember(nowNanos);
         }
-        Set<Long> newSuspectIds = group.getSuspects().getSuspectIds(ageNanos);
-        return new CreationQueue.Attempt(Stage.CREATING, ageNanos, chunk.hasAnyMember(newSuspectIds));
+        Set<Long> newSuspectIds = Sets.difference(group.suspects.getSuspectIds(Cause.DISK), attempt.formerSuspectIds);
+        boolean hasSuspect = chunk.hasAnyMember(newSuspectIds) || nowNanos >= chunk.probe.getDeadlineNanos();
+        return new CreationQueue.Attempt(Stage.CREATING, ageNanos, hasSuspect);
     }
 
-    private void startAttempt(Pipeline pipeline, Predicate<ReservePlanner.Chunk> filter) {
+    private void startAttempt(Pipeline pipeline, ReservePlanner.State state, Predicate<ReservePlanner.Chunk> filter) {
         allocation = null;
         if (isStopped) {
             return;
@@ -181,7 +175,7 @@ final class ChunkCreator {
                     .setCapacityBytes(lease.session().getChunkSizeBytes())
                     .build();
             var chunk = new WriterChunk(group, replica, pipeline.getIsInOneDomain(), listener);
-            attempts.add(new Attempt(chunk, waitClock.getAsLong()));
+            attempts.add(new Attempt(chunk, waitClock.getAsLong(), state.suspectIds()));
         } else {
             queue.recordFailure(loop.getNanoTime(), true);
         }
@@ -190,24 +184,20 @@ final class ChunkCreator {
 
     private void logChunks(int chunkCount) {
         loggingCount = chunkCount;
-        lastCallNanos = loop.getNanoTime();
-        group.getCreateTimeout().recordLatency(waitClock.getAsLong() - attempts.get(chunkCount - 1).startNanos);
+
         AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease.lease());
         for (Attempt attempt : attempts.subList(0, chunkCount)) {
             edit.addChunksBuilder()
                     .setChunkIndex(attempt.chunk.getIndex())
-                    .setPipelineId(attempt.chunk.getPipelineId())
-                    .addAllMemberStorageIds(attempt.chunk.getMemberIds());
+                    .setPipelineId(attempt.chunk.replica.getPipelineId())
+                    .addAllMemberStorageIds(attempt.chunk.memberIds);
         }
         EditRequest.Builder request = EditRequest.newBuilder().setAddChunks(edit);
-        group.getLoop()
-                .handleResult(
-                        group.getMetadata().applyLeaseEdit(lease.session(), request, false),
-                        result -> finishAttempts(),
-                        error -> {
-                            discardAttempts(0);
-                            reportFailure(error, false);
-                        });
+        group.loop.handleResult(
+                group.metadata.applyLeaseEdit(lease.session(), request, false), result -> finishAttempts(), error -> {
+                    discardAttempts(0);
+                    reportFailure(error, false);
+                });
     }
 
     private void finishAttempts() {

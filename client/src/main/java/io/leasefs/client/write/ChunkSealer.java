@@ -3,14 +3,12 @@ package io.leasefs.client.write;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.leasefs.client.runtime.Backoff;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.SealChunks;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Logs a writer's seals in the background, one edit at a time, and then its close. Confined to the writer's loop. */
 final class ChunkSealer {
@@ -18,25 +16,18 @@ final class ChunkSealer {
     private final WriterLease lease;
     private final OpenChunks chunks;
     private final SendWindow window;
-    private final Runnable idleHandler;
-    private final Consumer<LeaseFsException> failureHandler;
+    private final WriterChunk.Listener listener;
     private final Backoff backoff;
     private boolean isBusy;
 
     ChunkSealer(
-            WriterGroup group,
-            WriterLease lease,
-            OpenChunks chunks,
-            SendWindow window,
-            Runnable idleHandler,
-            Consumer<LeaseFsException> failureHandler) {
+            WriterGroup group, WriterLease lease, OpenChunks chunks, SendWindow window, WriterChunk.Listener listener) {
         this.group = group;
         this.lease = lease;
         this.chunks = chunks;
         this.window = window;
-        this.idleHandler = idleHandler;
-        this.failureHandler = failureHandler;
-        this.backoff = new Backoff(group.getLoop().getEventLoop(), Duration.ofMillis(100), Duration.ofSeconds(2));
+        this.listener = listener;
+        this.backoff = new Backoff(group.eventLoop, Duration.ofMillis(100), Duration.ofSeconds(2));
     }
 
     boolean isBusy() {
@@ -51,18 +42,17 @@ final class ChunkSealer {
         }
         isBusy = true;
         EditRequest.Builder edit = EditRequest.newBuilder().setSealChunks(createEdit(sealableChunks));
-        group.getLoop()
-                .handleResult(
-                        group.getMetadata().applyLeaseEdit(lease.session(), edit, false),
-                        result -> {
-                            chunks.getChunks().removeAll(sealableChunks);
-                            backoff.reset();
-                            becomeIdle();
-                        },
-                        error -> {
-                            backoff.scheduleRetry(this::becomeIdle);
-                            failureHandler.accept(error);
-                        });
+        group.loop.handleResult(
+                group.metadata.applyLeaseEdit(lease.session(), edit, false),
+                result -> {
+                    chunks.getChunks().removeAll(sealableChunks);
+                    backoff.reset();
+                    becomeIdle();
+                },
+                error -> {
+                    backoff.scheduleRetry(this::becomeIdle);
+                    listener.onAttemptFailed(error);
+                });
     }
 
     /** Seals every chunk and releases the lease. Every packet must be acknowledged, and no edit in flight. */
@@ -75,8 +65,8 @@ final class ChunkSealer {
         List<WriterChunk> writtenChunks = chunks.findSealableChunks(window).stream()
                 .filter(WriterChunk::hasExtent)
                 .toList();
-        return group.getMetadata()
-                .applyLeaseEdit(lease.session(), EditRequest.newBuilder().setClose(createEdit(writtenChunks)), true);
+        return group.metadata.applyLeaseEdit(
+                lease.session(), EditRequest.newBuilder().setClose(createEdit(writtenChunks)), true);
     }
 
     private SealChunks.Builder createEdit(List<WriterChunk> sealableChunks) {
@@ -88,6 +78,6 @@ final class ChunkSealer {
 
     private void becomeIdle() {
         isBusy = false;
-        idleHandler.run();
+        listener.advanceStream();
     }
 }

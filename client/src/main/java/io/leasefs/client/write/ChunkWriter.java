@@ -12,6 +12,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseGrant;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,12 +22,15 @@ import org.slf4j.LoggerFactory;
  * One stream, from its lease grant to its close. Every event ends in {@link #advanceStream}, which derives the next steps
  * from the state: sending, creating chunks and sealing them. Confined to the group's loop.
  */
-final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
+final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkWriter.class);
     private static final long NEVER = Long.MAX_VALUE;
     private static final long TICK_NANOS = Duration.ofMillis(25).toNanos();
 
-    /** One full server does not make a full cluster, so other pipelines are tried for this long. */
+    /**
+     * After a server reports NO_SPACE, the writer tries other pipelines for this long, because other servers may have
+     * space.
+     */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private enum Phase {
@@ -36,11 +40,14 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         ENDED
     }
 
+    final WriteBuffer buffer;
+    final CompletableFuture<Long> closeResult = new CompletableFuture<>();
+
     private final WriterGroup group;
     private final EventLoop loop;
     private final WriterLease lease;
     private final String path;
-    private final WriteBuffer buffer;
+
     private final SendWindow window;
     private final OpenChunks chunks = new OpenChunks();
     private final PacketSender sender;
@@ -51,10 +58,9 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
     /** Measures every wait for a server. It is read once per tick while there is one. */
     private final PauseTolerantClock waitClock;
 
-    private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> reserveResult;
     private @Nullable Failure lastProblem;
-    private EventLoop.@Nullable Timer timer;
+    private EventLoop.Timer timer = () -> {};
     private long timerNanos = NEVER;
 
     /** When a packet was last committed, or the stream last began to wait. */
@@ -67,7 +73,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
 
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
         this.group = group;
-        this.loop = group.getLoop().getEventLoop();
+        this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease());
         this.path = path;
         this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
@@ -77,24 +83,21 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, () -> planner.recordLoss(loop.getNanoTime()));
-        this.creator = new ChunkCreator(group, lease, grant.getNextChunkIndex(), waitClock::getNanos, this);
-        this.sealer = new ChunkSealer(group, lease, chunks, window, this::advanceStream, this::onAttemptFailed);
+        List<Long> preferredIds = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
+        this.creator =
+                new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
+        this.sealer = new ChunkSealer(group, lease, chunks, window, this);
+        if (!preferredIds.isEmpty()) {
+            planner.holdReserves(loop.getNanoTime());
+        }
     }
 
     long getFileId() {
         return lease.lease().getFileId();
     }
 
-    WriteBuffer getBuffer() {
-        return buffer;
-    }
-
     long getFlushedLength() {
         return window.getFlushedLength();
-    }
-
-    CompletableFuture<Long> getCloseResult() {
-        return closeResult;
     }
 
     /** Completes {@code result} once a chunk to write and the minimum reserve are logged and connected. */
@@ -134,7 +137,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         }
         LOG.debug("Stream of {} ends at flushed length {}: {}", path, getFlushedLength(), cause.getMessage());
         endStream();
-        group.getMetadata().abandonLease(lease.session(), lease.lease());
+        group.metadata.abandonLease(lease.session(), lease.lease());
         buffer.refuseCalls(cause);
         window.releaseBatches();
         buffer.fail(cause);
@@ -154,10 +157,20 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
 
     @Override
     public void onAttemptFailed(LeaseFsException cause) {
+        LOG.debug("Stream of {} repeats a step: {}", path, cause.getMessage());
         lastProblem = cause.getFailure();
-        if (WriterLease.isFatal(cause)) {
+        if (cause.getCode() == ErrorCode.NOT_ENOUGH_SERVERS) {
+            // Servers that return from an outage are cold, and every writer waits for them.
+            creator.queue.extendTimeouts();
+            planner.holdReserves(loop.getNanoTime());
+        } else if (WriterLease.isFatal(cause)) {
             abort(WriterLease.toStreamFailure(cause));
         }
+    }
+
+    @Override
+    public void onProbeAnswered(PipelineProbe probe) {
+        sender.getHealth().recordAnswer(loop.getNanoTime(), waitClock.getNanos() - probe.getRoundTripStartNanos());
     }
 
     @Override
@@ -166,13 +179,13 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
             abort(LeaseFsException.fromFailure(failure));
             return;
         }
-        if (LOG.isDebugEnabled()) {
-            LOG.debug("Stream of {} lost {}: {}", path, chunk.describeChunk(), failure.getMessage());
-        }
+        LOG.debug("Stream of {} lost {}: {}", path, chunk, failure.getMessage());
         lastProblem = failure;
-        creator.getQueue().recordFailure(loop.getNanoTime(), false);
+        creator.queue.recordFailure(loop.getNanoTime(), false);
         planner.recordLoss(loop.getNanoTime());
-        advanceStream();
+        // A failed server breaks a chunk of most writers on this loop. Idle ones spread their seals over 1 ms each.
+        long spreadNanos = window.isEmpty() ? Math.min(group.getWriterCount(), 1000) * 1_000_000L : 0;
+        scheduleWakeUp(loop.getNanoTime() + loop.getRandom().nextLong(spreadNanos + 1));
     }
 
     @Override
@@ -183,7 +196,7 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         long nowNanos = waitClock.getNanos();
         long previousFlushPoint = window.getFlushedLength();
         if (sender.applyAcknowledgements(nowNanos)) {
-            creator.getQueue().recordCommit();
+            creator.queue.recordCommit();
             progressNanos = NEVER;
         }
         if (window.getFlushedLength() > previousFlushPoint) {
@@ -192,13 +205,13 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         WriteBuffer.State state = buffer.drainBatches(window);
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
-        long hedgeDelayNanos = sender.sendPackets(state, creator.isLeaderAbsent(), nowNanos) - nowNanos;
+        long hedgeDelayNanos = sender.sendPackets(state, nowNanos) - nowNanos;
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
         if (!state.isFinished() || !window.isEmpty()) {
             sealer.sealChunks();
-            creator.advanceAttempts(sender.needsChunk(nowNanos) || reserveResult != null, sender.getMaxCreationNanos());
-            wakeUpNanos = replenishChunks(state, nowNanos);
+            creator.advanceAttempts(sender.needsChunk() || reserveResult != null, sender.getHealth());
+            wakeUpNanos = replenishChunks(state);
         } else if (!sealer.isBusy()) {
             closeFile();
             return;
@@ -213,73 +226,66 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
     }
 
     /** Starts the creation that the planner asks for, and returns when to ask it again. */
-    private long replenishChunks(WriteBuffer.State state, long nowNanos) {
-        if (reserveResult != null && chunks.listUsableChunks().size() > ReservePlanner.MIN_RESERVE_COUNT) {
+    private long replenishChunks(WriteBuffer.State state) {
+        if (reserveResult != null && chunks.countUsableChunks() > ReservePlanner.MIN_RESERVE_COUNT) {
             CompletableFuture<Void> result = reserveResult;
             reserveResult = null;
             result.complete(null);
         }
         if (!creator.canAllocate()) {
-            long retryNanos = creator.getQueue().getRetryNanos();
+            long retryNanos = creator.queue.getRetryNanos();
             return retryNanos > loop.getNanoTime() ? retryNanos : NEVER;
         }
-        ReservePlanner.State plannerState = describeState(state, nowNanos);
+        ReservePlanner.State plannerState = describeState(state);
         ReservePlanner.Decision decision = planner.decideCreation(plannerState, loop.getNanoTime());
-        if (decision.action() != ReservePlanner.Action.NONE) {
-            creator.createChunk(
-                    plannerState,
-                    candidate -> decision.action() == ReservePlanner.Action.CREATE
-                            || planner.isImprovement(plannerState, candidate, loop.getNanoTime()));
+        switch (decision.action()) {
+            case CREATE -> creator.createChunk(plannerState, chunk -> true);
+            case SEEK_ALTERNATIVE ->
+                creator.createChunk(
+                        plannerState, chunk -> planner.isImprovement(plannerState, chunk, loop.getNanoTime()));
+            case NONE -> {}
         }
         return decision.recheckNanos();
     }
 
-    private ReservePlanner.State describeState(WriteBuffer.State state, long nowNanos) {
+    private ReservePlanner.State describeState(WriteBuffer.State state) {
         var allChunks = new ArrayList<>(chunks.getChunks());
         allChunks.addAll(creator.listChunks());
         var usableChunks = new ArrayList<ReservePlanner.Chunk>();
         for (WriterChunk chunk : allChunks) {
             if (!chunk.isRetired()) {
-                usableChunks.add(
-                        new ReservePlanner.Chunk(chunk.getMemberIds(), chunk.isInOneDomain(), chunk.isReserved()));
+                usableChunks.add(new ReservePlanner.Chunk(chunk.memberIds, chunk.isInOneDomain, chunk.isReserved()));
             }
         }
         return new ReservePlanner.State(
                 usableChunks,
                 allChunks.size(),
-                sender.getSuspectIds(nowNanos),
+                sender.getSuspectIds(),
                 state.writtenOffset() - sender.getLimitOffset(),
                 needsReserves && !state.isFinished(),
                 reserveResult != null,
-                sender.needsChunk(nowNanos));
+                sender.needsChunk());
     }
 
     private void scheduleWakeUp(long wakeUpNanos) {
         if (wakeUpNanos < timerNanos && phase == Phase.WRITING) {
-            cancelTimer();
+            timer.cancel();
             timerNanos = wakeUpNanos;
             timer = loop.schedule(Math.max(0, wakeUpNanos - loop.getNanoTime()), () -> {
                 timerNanos = NEVER;
-                timer = null;
                 advanceStream();
             });
         }
     }
 
-    private void cancelTimer() {
-        if (timer != null) {
-            timer.cancel();
-        }
-    }
-
     private void failIfStalled(long waitNanos) {
         WriterChunk activeChunk = sender.getActiveChunk();
-        if (waitNanos >= group.getFlushTimeout().toNanos()) {
+        if (waitNanos >= group.flushTimeout.toNanos()) {
             abort(createTimeout(activeChunk));
         } else if (lastProblem != null
                 && lastProblem.getCode() == ErrorCode.NO_SPACE
                 && activeChunk == null
-                // Only the leader, whose refusal names no server, knows whether the trash can give up space.
+                // Only the leader, whose refusal names no server, knows whether the trash can be purged to free space.
                 && lastProblem.getSuspectStorageId() == 0
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
             abort(LeaseFsException.fromFailure(lastProblem));
@@ -290,17 +296,13 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         ErrorCode code = ErrorCode.TIMEOUT;
         String cause = "no metadata leader responded";
         if (activeChunk != null && !window.isEmpty()) {
-            cause = activeChunk.describeChunk() + " did not acknowledge";
+            cause = activeChunk + " did not acknowledge";
         } else if (lastProblem != null) {
             code = lastProblem.getCode();
             cause = "the last error was: " + lastProblem.getMessage();
         }
         return LeaseFsException.create(
-                code,
-                "writing %s made no progress for %s; %s",
-                path,
-                Units.formatDuration(group.getFlushTimeout()),
-                cause);
+                code, "writing %s made no progress for %s; %s", path, Units.formatDuration(group.flushTimeout), cause);
     }
 
     private void closeFile() {
@@ -309,27 +311,31 @@ final class ChunkWriter implements ChunkCreator.Listener, ClientLoop.Operation {
         if (reserveResult != null) {
             reserveResult.complete(null);
         }
-        group.getCloseQueue().submitClose(this::sendClose);
+        if (needsReserves) {
+            chunks.listReserves().stream().findFirst().ifPresent(chunk -> group.releasePipeline(chunk.memberIds));
+            group.closeQueue.submitClose(() -> sendClose(group.closeQueue::finishClose));
+        } else {
+            sendClose(() -> {});
+        }
     }
 
-    private void sendClose() {
-        group.getLoop()
-                .handleResult(
-                        sealer.closeFile(),
-                        result -> {
-                            group.getCloseQueue().finishClose();
-                            endStream();
-                            closeResult.complete(getFlushedLength());
-                        },
-                        error -> {
-                            group.getCloseQueue().finishClose();
-                            fail(error);
-                        });
+    private void sendClose(Runnable responseHandler) {
+        group.loop.handleResult(
+                sealer.closeFile(),
+                result -> {
+                    responseHandler.run();
+                    endStream();
+                    closeResult.complete(getFlushedLength());
+                },
+                error -> {
+                    responseHandler.run();
+                    fail(error);
+                });
     }
 
     private void endStream() {
         phase = Phase.ENDED;
-        cancelTimer();
+        timer.cancel();
         creator.stop();
         chunks.getChunks().forEach(WriterChunk::retire);
         group.removeWriter(this);

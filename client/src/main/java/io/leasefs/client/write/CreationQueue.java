@@ -20,9 +20,6 @@ final class CreationQueue {
     /** A refused allocation costs no chunk, and this bounds the wait after the chunk servers have returned. */
     private static final long MAX_REFUSAL_RETRY_NANOS = Duration.ofMillis(160).toNanos();
 
-    /** Without a suspect, the next attempt is no more promising, so the timeout is longer. It is again if nobody waits. */
-    private static final int TIMEOUT_FACTOR = 4;
-
     enum Stage {
         CREATING,
         CREATED,
@@ -30,14 +27,14 @@ final class CreationQueue {
         LOGGING
     }
 
-    /** @param hasNewSuspect whether a member has become a suspect since the attempt began */
-    record Attempt(Stage stage, long ageNanos, boolean hasNewSuspect) {}
+    record Attempt(Stage stage, long ageNanos, boolean hasSuspect) {}
 
     /**
      * The next steps.
      *
      * @param logCount the leading attempts to log in one edit
-     * @param keepCount the leading attempts that go on. The next has failed, and indexes have no gaps, so all others end.
+     * @param keepCount the leading attempts that continue. The attempt after them has failed, and chunk indexes have no
+     *     gaps, so all later attempts are discarded.
      */
     record Decision(int logCount, int keepCount) {}
 
@@ -65,17 +62,16 @@ final class CreationQueue {
         }
     }
 
+    void extendTimeouts() {
+        timeoutCount = Math.max(timeoutCount, 4);
+    }
+
     void recordCommit() {
         failureCount = 0;
     }
 
-    /** Returns the shortest timeout of an attempt, given that of a healthy pipeline. Its probe starts at half of it. */
-    long getTimeoutNanos(long baseTimeoutNanos) {
-        return baseTimeoutNanos << Math.min(timeoutCount, 5);
-    }
-
     /** @param isUrgent whether packets wait for a chunk */
-    Decision decideSteps(List<Attempt> attempts, long baseTimeoutNanos, boolean isUrgent) {
+    Decision decideSteps(List<Attempt> attempts, PipelineHealth health, boolean isUrgent) {
         int logCount = 0;
         while (logCount < attempts.size() && attempts.get(logCount).stage == Stage.CREATED) {
             logCount++;
@@ -83,9 +79,8 @@ final class CreationQueue {
         timeoutCount /= logCount > 0 ? 2 : 1;
         for (int index = logCount; index < attempts.size(); index++) {
             Attempt attempt = attempts.get(index);
-            long timeoutNanos = getTimeoutNanos(baseTimeoutNanos)
-                    * (isUrgent && attempt.hasNewSuspect ? 1 : TIMEOUT_FACTOR)
-                    * (isUrgent ? 1 : TIMEOUT_FACTOR);
+            long timeoutNanos =
+                    health.getCreationTimeoutNanos(isUrgent, attempt.hasSuspect) << Math.min(timeoutCount, 5);
             boolean isLate = attempt.stage == Stage.CREATING && attempt.ageNanos >= timeoutNanos;
             if (isLate || attempt.stage == Stage.BROKEN) {
                 timeoutCount += isLate ? 1 : 0;

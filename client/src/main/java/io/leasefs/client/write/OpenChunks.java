@@ -9,8 +9,8 @@ final class OpenChunks {
 
     /** A chunk that spans two failure domains replaces all that do not, because repair spreads only sealed chunks. */
     void addChunk(WriterChunk chunk) {
-        if (!chunk.isInOneDomain() && !chunk.isRetired()) {
-            chunks.stream().filter(WriterChunk::isInOneDomain).forEach(WriterChunk::retire);
+        if (!chunk.isInOneDomain && !chunk.isRetired()) {
+            chunks.stream().filter(other -> other.isInOneDomain).forEach(WriterChunk::retire);
         }
         chunks.add(chunk);
     }
@@ -19,8 +19,8 @@ final class OpenChunks {
         return chunks;
     }
 
-    List<WriterChunk> listUsableChunks() {
-        return chunks.stream().filter(chunk -> !chunk.isRetired()).toList();
+    long countUsableChunks() {
+        return chunks.stream().filter(chunk -> !chunk.isRetired()).count();
     }
 
     List<WriterChunk> listReserves() {

@@ -1,8 +1,10 @@
 package io.leasefs.client.write;
 
+import com.google.common.primitives.Longs;
 import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.Protocols;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -22,17 +24,19 @@ final class PacketSender {
     private static final Logger LOG = LoggerFactory.getLogger(PacketSender.class);
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Acknowledgements of fewer bytes, without a flush point, do not restart the wait. */
-    private static final long MIN_PROGRESS_BYTES = 1 << 20;
+    /** Members store this many deferred bytes without being asked. An acknowledgement of half as many is progress. */
+    private static final long MAX_DEFERRED_BYTES = 2 << 20;
 
-    /** A probe is nine messages, and a writer may have 33 reserves. */
-    private static final int MAX_PROBED_CANDIDATE_COUNT = 3;
+    /** A pipeline is allowed the time that its bytes take at 40 MB/s. */
+    private static final long NANOS_PER_BYTE = 25;
+
+    /** A writer may have 42 reserves. Each probe is nine messages, and each skipped reserve is lost. */
+    private static final int MAX_CANDIDATE_COUNT = 3;
 
     /** A chunk that is sent packets. */
     private static final class Receiver {
         final WriterChunk chunk;
         final long startPosition;
-        final long startNanos;
 
         /** Where the protocol's window starts: the chunk itself has acknowledged the packets before. */
         long windowPosition;
@@ -40,42 +44,51 @@ final class PacketSender {
         /** The end of the packets that it was sent at its start. It has lost once an earlier chunk commits them all. */
         long racePosition;
 
-        Receiver(WriterChunk chunk, long startPosition, long startNanos) {
+        /** Its first wait starts here, once its first bytes have had time to arrive. */
+        long startNanos;
+
+        long transferEndNanos;
+
+        Receiver(WriterChunk chunk, long startPosition) {
             this.chunk = chunk;
             this.startPosition = startPosition;
-            this.startNanos = startNanos;
+
             this.windowPosition = startPosition;
+        }
+
+        /** Returns how long after {@code nanos} the bytes for the next acknowledgement may be in transit. */
+        long getTransferNanos(long nanos) {
+            return Longs.constrainToRange(transferEndNanos - nanos, 0, MAX_DEFERRED_BYTES * NANOS_PER_BYTE);
         }
     }
 
     private final WriterGroup group;
     private final OpenChunks chunks;
     private final SendWindow window;
-    private final Runnable hedgeObserver;
-    private final PipelineHealth ownHealth = new PipelineHealth();
+    private final Runnable lossObserver;
 
     /** In index order. The first is the active chunk. */
     private final List<Receiver> receivers = new ArrayList<>(2);
 
+    /** The group's until the first flush has ended, because a new file has no history of its own. */
     private PipelineHealth health;
+
     private long waitStartNanos = NEVER;
     private long progressPosition;
     private long lastFlushPoint;
     private boolean isBulkStream = true;
 
-    /** When the current probes began. They exist while the newest receiver is late. */
-    private long probeStartNanos = NEVER;
+    private boolean hasFlush;
+    private boolean isHedgeOverdue;
 
-    /** When a hedge that has found no reserve is overdue. While the late pipeline has not answered, the network may just be slow. */
-    private long hedgeDeadlineNanos;
-
-    PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Runnable hedgeObserver) {
-        this.hedgeObserver = hedgeObserver;
+    /** Creates a sender that runs {@code lossObserver} when a hedge has won against a silent pipeline. */
+    PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Runnable lossObserver) {
+        this.lossObserver = lossObserver;
         this.group = group;
         this.chunks = chunks;
         this.window = window;
         this.lastFlushPoint = window.getFlushedLength();
-        this.health = group.getBulkHealth();
+        this.health = group.sharedHealth;
     }
 
     @Nullable
@@ -85,27 +98,23 @@ final class PacketSender {
 
     /** Returns the file offset up to which the receiving chunks have room. */
     long getLimitOffset() {
-        long limitOffset = window.getAcknowledgedOffset();
-        for (Receiver receiver : receivers) {
-            limitOffset = Math.max(limitOffset, receiver.chunk.getLimitOffset());
-        }
-        return limitOffset;
+        return receivers.stream()
+                .mapToLong(receiver -> receiver.chunk.getLimitOffset())
+                .reduce(window.getAcknowledgedOffset(), Math::max);
     }
 
     /** Returns whether packets wait for a chunk: there is no active one, or an overdue hedge has found no reserve. */
-    boolean needsChunk(long nowNanos) {
-        return (probeStartNanos != NEVER && nowNanos >= hedgeDeadlineNanos)
-                || (receivers.isEmpty() && !window.isEmpty());
+    boolean needsChunk() {
+        return isHedgeOverdue || (receivers.isEmpty() && !window.isEmpty());
     }
 
-    /** Returns how long packets wait for a chunk's creation, at most, before a suspect ends that attempt. */
-    long getMaxCreationNanos() {
-        return health.getStallNanos();
+    PipelineHealth getHealth() {
+        return health;
     }
 
-    Set<Long> getSuspectIds(long nowNanos) {
-        long stallNanos = waitStartNanos == NEVER ? 0 : nowNanos - waitStartNanos;
-        return group.getSuspects().getSuspectIds(health.getSuspectAgeNanos(stallNanos));
+    /** Without a leader, a suspicion is no reason to skip a reserve: only its own probe is. */
+    Set<Long> getSuspectIds() {
+        return group.metadata.isLeaderAbsent() ? Set.of() : group.suspects.getSuspectIds(Cause.DISK);
     }
 
     /** Applies the acknowledgements, and returns whether any packet was committed. */
@@ -118,7 +127,7 @@ final class PacketSender {
                 receiver.windowPosition = window.getAcknowledgedPosition();
                 chunks.retireChunksBefore(receiver.chunk);
                 if (window.getFlushedLength() > flushedLength
-                        || receiver.windowPosition - progressPosition >= MIN_PROGRESS_BYTES) {
+                        || receiver.windowPosition - progressPosition >= MAX_DEFERRED_BYTES / 2) {
                     recordProgress(index, nowNanos);
                 }
             }
@@ -133,10 +142,8 @@ final class PacketSender {
         for (Receiver receiver : receivers) {
             long position = window.getAcknowledgedPosition();
             boolean hasLost = receiver.windowPosition < position && receiver.racePosition <= position;
-            if (hasLost
-                    || (!hasActiveChunk
-                            && !receiver.chunk.isRetired()
-                            && (!isContiguous(receiver) || isDrained(receiver.chunk)))) {
+            boolean isDrained = receiver.chunk.getSentPosition() == position && window.isChunkFull(receiver.chunk);
+            if (hasLost || (!hasActiveChunk && (isDrained || !isContiguous(receiver)))) {
                 receiver.chunk.retire();
             }
             hasActiveChunk |= !receiver.chunk.isRetired();
@@ -147,41 +154,49 @@ final class PacketSender {
     }
 
     /** Sends what each receiver has room for, starts a hedge if one is due, and returns when the next may be due. */
-    long sendPackets(WriteBuffer.State buffer, boolean isLeaderAbsent, long nowNanos) {
-        boolean hasFlush = buffer.lastFlushPoint() > window.getFlushedLength();
-        health = buffer.hasFlushed() ? ownHealth : health;
+    long sendPackets(WriteBuffer.State buffer, long nowNanos) {
+        // A flush does not inherit the wait of the bytes before it, which members store at a lower priority.
+        waitStartNanos =
+                !hasFlush && buffer.lastFlushPoint() > lastFlushPoint && !isBulkStream ? NEVER : waitStartNanos;
+        hasFlush = buffer.lastFlushPoint() > window.getFlushedLength();
+        isHedgeOverdue = false;
         isBulkStream = !buffer.hasFlushed();
         if (buffer.lastFlushPoint() > lastFlushPoint && !chunks.listReserves().isEmpty()) {
             long flushBytes = buffer.lastFlushPoint() - lastFlushPoint;
             receivers.forEach(receiver -> receiver.chunk.avoidSplitFlush(buffer.lastFlushPoint(), flushBytes));
         }
         lastFlushPoint = buffer.lastFlushPoint();
-        receivers.forEach(receiver -> sendToReceiver(receiver, hasFlush));
+        receivers.forEach(receiver -> sendToReceiver(receiver, nowNanos));
         retireSpentReceivers();
         if (receivers.isEmpty() && !window.isEmpty()) {
-            startBestReserve(window.getAcknowledgedPosition(), hasFlush, nowNanos);
+            startBestReserve(window.getAcknowledgedPosition(), nowNanos);
         }
         WriterChunk activeChunk = getActiveChunk();
-        if (activeChunk == null || !(hasFlush || isPushingBack(activeChunk, buffer))) {
+        boolean isCallerWaiting = hasFlush
+                || (buffer.isBlocked() && !window.isEmpty())
+                || (activeChunk != null && activeChunk.getSentPosition() < window.getEndPosition());
+
+        // A fast feed finds a fault between two flushes, so that a hedge has less to resend.
+        if (activeChunk == null || (!isCallerWaiting && (isBulkStream || getBacklogBytes() <= MAX_DEFERRED_BYTES))) {
             waitStartNanos = NEVER;
-            probeStartNanos = NEVER;
             return NEVER;
         }
         boolean isFull = window.isChunkFull(activeChunk);
         // Members store a large backlog without being asked, and at the priority of a bulk write.
-        if (isFull || window.getEndPosition() - window.getAcknowledgedPosition() < Protocols.STREAM_WINDOW_BYTES / 2) {
+        if (isFull || (isCallerWaiting && getBacklogBytes() < Protocols.STREAM_WINDOW_BYTES / 2)) {
             activeChunk.releaseDeferredPackets();
         }
-        if (isFull && receivers.size() == 1 && !buffer.hasFlushed()) {
+        if (isFull && receivers.size() == 1 && isBulkStream) {
             // A failure of the full chunk then costs two chunks, so a stream that flushes waits for it to drain.
-            startBestReserve(activeChunk.getSentPosition(), hasFlush, nowNanos);
+            startBestReserve(activeChunk.getSentPosition(), nowNanos);
         }
-        waitStartNanos = Math.min(waitStartNanos, nowNanos);
-        return hedgeIfLate(hasFlush, hasFlush && buffer.hasFlushed(), isLeaderAbsent, nowNanos);
+        waitStartNanos =
+                waitStartNanos == NEVER ? nowNanos + receivers.get(0).getTransferNanos(nowNanos) : waitStartNanos;
+        return hedgeIfLate(nowNanos);
     }
 
-    private boolean isPushingBack(WriterChunk activeChunk, WriteBuffer.State buffer) {
-        return (buffer.isBlocked() && !window.isEmpty()) || activeChunk.getSentPosition() < window.getEndPosition();
+    private long getBacklogBytes() {
+        return window.getEndPosition() - window.getAcknowledgedPosition();
     }
 
     /** Returns false for the next chunk of a bulk write while the full chunk before it drains. */
@@ -189,33 +204,33 @@ final class PacketSender {
         return receiver.startPosition <= window.getAcknowledgedPosition();
     }
 
-    private boolean isDrained(WriterChunk chunk) {
-        return chunk.getSentPosition() == window.getAcknowledgedPosition() && window.isChunkFull(chunk);
-    }
-
     /** The close of a bulk write with a backlog stays at bulk priority, so that it delays no recording. */
-    private void sendToReceiver(Receiver receiver, boolean hasFlush) {
-        long backlogBytes = window.getEndPosition() - window.getAcknowledgedPosition();
+    private void sendToReceiver(Receiver receiver, long nowNanos) {
+        long sentPosition = receiver.chunk.getSentPosition();
         window.sendPackets(
                 receiver.chunk,
                 receiver.windowPosition + Protocols.STREAM_WINDOW_BYTES,
                 isContiguous(receiver),
-                !hasFlush || (isBulkStream && backlogBytes >= Protocols.STREAM_WINDOW_BYTES / 2));
+                !hasFlush || (isBulkStream && getBacklogBytes() >= Protocols.STREAM_WINDOW_BYTES / 2));
+        receiver.transferEndNanos =
+                Math.max(sentPosition == receiver.windowPosition ? 0 : receiver.transferEndNanos, nowNanos)
+                        + (receiver.chunk.getSentPosition() - sentPosition) * NANOS_PER_BYTE;
     }
 
-    private void startBestReserve(long position, boolean hasFlush, long nowNanos) {
-        Set<Long> suspectIds = getSuspectIds(nowNanos);
+    private void startBestReserve(long position, long nowNanos) {
+        Set<Long> suspectIds = getSuspectIds();
         chunks.listReserves().stream()
+                .limit(MAX_CANDIDATE_COUNT)
                 .min(Comparator.comparing(chunk -> chunk.hasAnyMember(suspectIds)))
-                .ifPresent(chunk -> startReceiver(chunk, position, hasFlush, nowNanos));
+                .ifPresent(chunk -> startReceiver(chunk, position, nowNanos));
     }
 
-    private void startReceiver(WriterChunk chunk, long position, boolean hasFlush, long nowNanos) {
-        var receiver = new Receiver(chunk, position, nowNanos);
+    private void startReceiver(WriterChunk chunk, long position, long nowNanos) {
+        var receiver = new Receiver(chunk, position);
         chunk.startReceiving(position, window.getStartOffset(position));
-        sendToReceiver(receiver, hasFlush);
+        sendToReceiver(receiver, nowNanos);
         receiver.racePosition = Math.max(chunk.getSentPosition(), position + 1);
-        probeStartNanos = NEVER;
+        receiver.startNanos = nowNanos + receiver.getTransferNanos(nowNanos);
         receivers.add(receiver);
         receivers.sort(Comparator.comparingInt(element -> element.chunk.getIndex()));
         chunks.retireChunksBefore(receivers.get(0).chunk);
@@ -224,92 +239,74 @@ final class PacketSender {
     private void recordProgress(int winnerIndex, long nowNanos) {
         Receiver winner = receivers.get(winnerIndex);
         if (waitStartNanos != NEVER) {
-            long waitNanos = nowNanos - Math.max(waitStartNanos, winner.startNanos);
-            if (health.recordCommit(
-                            group.getLoop().getEventLoop().getNanoTime(),
-                            waitNanos,
-                            winner.windowPosition - progressPosition)
-                    || receivers.size() > 1) {
+            long startNanos = Math.max(waitStartNanos, winner.startNanos);
+            if (health.recordCommit(group.eventLoop.getNanoTime(), nowNanos - startNanos) || receivers.size() > 1) {
                 winner.chunk.clearSuspects(Cause.DISK);
             }
-            // The winner's probe and commit took longer than any answer of a working member.
-            receivers.subList(0, winnerIndex).forEach(loser -> loser.chunk.suspectSilentMember(waitStartNanos, NEVER));
         }
+        if (winnerIndex > 0 && receivers.get(0).chunk.probe.isPending()) {
+            lossObserver.run();
+        }
+        health = !isBulkStream && health.equals(group.sharedHealth) ? health.createCopy() : health;
         progressPosition = winner.windowPosition;
         waitStartNanos = NEVER;
-        probeStartNanos = NEVER;
     }
 
-    private long hedgeIfLate(boolean hasFlush, boolean isFlush, boolean isLeaderAbsent, long nowNanos) {
-        Receiver newest = receivers.get(0);
-        int hedgeCount = -1;
-        for (Receiver receiver : receivers) {
-            if (isContiguous(receiver)) {
-                newest = receiver.startNanos > newest.startNanos ? receiver : newest;
-                hedgeCount++;
-            }
+    /** Probes and hedges as the newest receiver's wait requires, and returns when the next step is due. */
+    private long hedgeIfLate(long nowNanos) {
+        List<Receiver> racers = receivers.stream().filter(this::isContiguous).toList();
+        Receiver newest = Collections.max(racers, Comparator.comparingLong(racer -> racer.startNanos));
+        long deadlineNanos = NEVER;
+        for (WriterChunk chunk : chunks.getChunks()) {
+            deadlineNanos = Math.min(deadlineNanos, chunk.suspectSilentMember(nowNanos));
         }
-        boolean hasSuspect = newest.chunk.hasAnyMember(getSuspectIds(nowNanos));
         long startNanos = Math.max(waitStartNanos, newest.startNanos);
-        long dueNanos = startNanos
-                + health.computeDelayNanos(new PipelineHealth.Wait(
-                        hedgeCount,
-                        newest.chunk.getSentPosition() - newest.windowPosition,
-                        isFlush,
-                        hasSuspect,
-                        isLeaderAbsent));
-        // A receiver stays late when its suspect is cleared. Otherwise each answer could start another probe.
-        if (nowNanos < dueNanos && probeStartNanos == NEVER) {
-            return dueNanos;
+        long delayNanos =
+                health.computeDelayNanos(racers.size() - 1, hasFlush && !isBulkStream, group.metadata.isLeaderAbsent());
+        boolean hasSuspect = newest.chunk.hasAnyMember(getSuspectIds());
+        long dueNanos = startNanos + delayNanos / (hasSuspect ? PipelineHealth.DELAY_FACTOR : 1);
+        long probeNanos = Math.min(dueNanos, startNanos + health.getProbeDelayNanos() * (isBulkStream ? 8 : 1));
+        if (nowNanos < probeNanos) {
+            return Math.min(probeNanos, deadlineNanos);
         }
         // Probes must not add to an overload, so the wait at least doubles from one to the next.
-        long timeoutNanos = health.getProbeTimeoutNanos();
-        if (probeStartNanos == NEVER || nowNanos - probeStartNanos >= probeStartNanos - startNanos + timeoutNanos) {
-            chunks.getChunks().forEach(chunk -> chunk.suspectSilentMember(probeStartNanos, nowNanos - timeoutNanos));
-            hedgeDeadlineNanos = probeStartNanos == NEVER ? nowNanos + 2 * timeoutNanos : hedgeDeadlineNanos;
-            probeStartNanos = nowNanos;
+        long minSendNanos = (startNanos + nowNanos) / 2;
+        newest.chunk.probePipeline(health, minSendNanos, newest.getTransferNanos(nowNanos), nowNanos);
+        if (nowNanos < dueNanos) {
+            return Math.min(dueNanos, deadlineNanos);
         }
-        WriterChunk reserve = findHedgeTarget(nowNanos);
+        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos);
         if (reserve != null) {
-            LOG.debug("Hedging {} with {}", newest.chunk.describeChunk(), reserve.describeChunk());
-            hedgeObserver.run();
-            startReceiver(reserve, window.getAcknowledgedPosition(), hasFlush, nowNanos);
-            return hedgeIfLate(hasFlush, isFlush, isLeaderAbsent, nowNanos);
+            LOG.debug("Hedging {} with {} after {} ms", newest.chunk, reserve, (nowNanos - startNanos) / 1_000_000);
+            startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
+            return hedgeIfLate(nowNanos);
         }
-        return nowNanos < probeStartNanos + timeoutNanos ? probeStartNanos + timeoutNanos : NEVER;
+        boolean isSilent = newest.chunk.probe.getDeadlineNanos() <= nowNanos;
+        isHedgeOverdue = nowNanos - startNanos
+                >= health.computeCreationDelayNanos(
+                        delayNanos, isSilent, !chunks.listReserves().isEmpty());
+        if (nowNanos - startNanos >= PipelineHealth.DELAY_FACTOR * delayNanos) {
+            // In a small cluster every pipeline may have an old suspect.
+            group.suspects.forgetSuspects(nowNanos - startNanos);
+        }
+        return deadlineNanos;
     }
 
-    /** Probes the receivers and the next reserves, and records the suspects that the answers so far show. */
-    private @Nullable WriterChunk findHedgeTarget(long nowNanos) {
-        long overdueNanos = nowNanos - health.getProbeTimeoutNanos();
-        var undiagnosedIds = new ArrayList<Long>();
-        for (Receiver receiver : receivers) {
-            List<Long> memberIds = receiver.chunk.getMemberIds();
-            PipelineProbe probe = receiver.chunk.probePipeline(probeStartNanos, nowNanos);
-            if (probe.isAnswered()) {
-                hedgeDeadlineNanos = Math.min(hedgeDeadlineNanos, nowNanos);
-                if (!receiver.chunk.hasAnyMember(getSuspectIds(nowNanos))) {
-                    probe.findLaggingMembers()
-                            .forEach(index -> group.getSuspects().addSuspect(memberIds.get(index), Cause.DISK));
+    /**
+     * Probes the next reserves, and returns the first without a suspect once it has answered, which proves that the writer
+     * itself is not cut off. A later one may answer sooner, but skipped reserves are lost.
+     */
+    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, long nowNanos) {
+        Set<Long> suspectIds = getSuspectIds();
+        var candidates = new ArrayList<WriterChunk>();
+        for (WriterChunk chunk : chunks.listReserves()) {
+            if (candidates.size() < MAX_CANDIDATE_COUNT) {
+                chunk.probePipeline(health, minSendNanos, 0, nowNanos);
+                if (!chunk.hasAnyMember(suspectIds) && nowNanos < chunk.probe.getDeadlineNanos()) {
+                    candidates.add(chunk);
                 }
-            } else if (probe.getSendNanos() > overdueNanos) {
-                undiagnosedIds.addAll(memberIds);
             }
         }
-        chunks.getChunks().forEach(chunk -> chunk.suspectSilentMember(probeStartNanos, overdueNanos));
-        Set<Long> suspectIds = getSuspectIds(nowNanos);
-        List<WriterChunk> reserves = chunks.listReserves();
-        var states = new ArrayList<PipelineHealth.Reserve>();
-        int candidateCount = 0;
-        for (int index = 0; index < reserves.size() && candidateCount < MAX_PROBED_CANDIDATE_COUNT; index++) {
-            WriterChunk chunk = reserves.get(index);
-            candidateCount += chunk.hasAnyMember(suspectIds) ? 0 : 1;
-            states.add(new PipelineHealth.Reserve(
-                    chunk.hasAnyMember(suspectIds),
-                    chunk.probePipeline(probeStartNanos, nowNanos).isAnswered(),
-                    chunk.hasAnyMember(undiagnosedIds)));
-        }
-        int index = PipelineHealth.chooseReserve(states);
-        return index == PipelineHealth.NO_RESERVE ? null : reserves.get(index);
+        return candidates.isEmpty() || candidates.get(0).probe.isPending() ? null : candidates.get(0);
     }
 }

@@ -1,49 +1,58 @@
 package io.leasefs.client.write;
 
-import io.leasefs.protocol.wire.MemberStatus;
-import io.leasefs.protocol.wire.Progress;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
+import io.leasefs.protocol.Protocols;
 
-/** The answers to one probe, which travels down a pipeline's own connections. Members answer in pipeline order. */
+/** The probes of one pipeline, which travel down its own connections. Members answer in pipeline order. */
 final class PipelineProbe {
-    private static final Comparator<Progress> PROGRESS_ORDER =
-            Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
+    private int answerCount;
+    private long sendNanos = Long.MIN_VALUE;
+    private long deadlineNanos = Long.MAX_VALUE;
 
-    private final int memberCount;
-    private final long sendNanos;
-    private final List<Progress> answers = new ArrayList<>();
+    /** The time from which the deadline for the answers counts. */
+    private long roundTripStartNanos;
 
-    PipelineProbe(int memberCount, long sendNanos) {
-        this.memberCount = memberCount;
-        this.sendNanos = sendNanos;
-    }
-
-    long getSendNanos() {
-        return sendNanos;
-    }
-
-    void recordStatus(MemberStatus status) {
-        if (status.getMemberIndex() == answers.size() && !isAnswered()) {
-            answers.add(status.getDurable());
+    /** Returns whether to send a probe, because none was sent since {@code minSendNanos}. A repetition keeps the deadline. */
+    boolean startProbe(long minSendNanos, long nowNanos, long transferNanos, long timeoutNanos) {
+        if (sendNanos >= minSendNanos) {
+            return false;
         }
+        if (!isPending()) {
+            answerCount = 0;
+            roundTripStartNanos = nowNanos + transferNanos;
+            deadlineNanos = roundTripStartNanos + timeoutNanos;
+        }
+        sendNanos = nowNanos;
+        return true;
     }
 
-    boolean isAnswered() {
-        return answers.size() == memberCount;
+    /** Returns whether the answer of {@code memberIndex} is the last missing one. */
+    boolean recordAnswer(int memberIndex) {
+        if (memberIndex != answerCount || ++answerCount < Protocols.REPLICA_COUNT) {
+            return false;
+        }
+        cancelDeadline();
+        return true;
+    }
+
+    /** Follows any response that has passed through all members, while the probe may be queued behind data. */
+    void cancelDeadline() {
+        deadlineNanos = Long.MAX_VALUE;
+    }
+
+    boolean isPending() {
+        return deadlineNanos != Long.MAX_VALUE;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    long getRoundTripStartNanos() {
+        return roundTripStartNanos;
     }
 
     /** Returns the index of the first member without an answer. Those behind it may never have received the probe. */
-    int getSilentMemberIndex() {
-        return answers.size();
-    }
-
-    /** Returns the indexes of the members that have stored less than another one. Requires {@link #isAnswered}. */
-    IntStream findLaggingMembers() {
-        Progress longest = Collections.max(answers, PROGRESS_ORDER);
-        return IntStream.range(0, memberCount).filter(index -> PROGRESS_ORDER.compare(answers.get(index), longest) < 0);
+    int getAnswerCount() {
+        return answerCount;
     }
 }

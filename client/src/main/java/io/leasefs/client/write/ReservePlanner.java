@@ -13,7 +13,7 @@ final class ReservePlanner {
     static final int MIN_RESERVE_COUNT = 2;
     private static final int MAX_RESERVE_COUNT = 32;
 
-    /** A recording continues for 120 s without a leader. The rest is for a varying rate, and for hedges. */
+    /** The reserves must cover 120 s without a leader. The remaining time allows for a varying rate, and for hedges. */
     private static final long RESERVE_NANOS = Duration.ofSeconds(150).toNanos();
 
     /** The rate is a mean over about this time, so that the backlog after a stall does not count as a higher rate. */
@@ -36,9 +36,7 @@ final class ReservePlanner {
     }
 
     /** @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE} */
-    record Decision(Action action, long recheckNanos) {
-        static final Decision NONE = new Decision(Action.NONE, Long.MAX_VALUE);
-    }
+    record Decision(Action action, long recheckNanos) {}
 
     /** A chunk that receives packets, is reserved, or is being created and then counts as reserved. */
     record Chunk(List<Long> memberIds, boolean isInOneDomain, boolean isReserved) {}
@@ -68,6 +66,7 @@ final class ReservePlanner {
     private double sampleBytes;
     private double sampleNanos;
     private long replacementNanos = Long.MIN_VALUE;
+    private long holdEndNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
 
     ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
@@ -86,30 +85,42 @@ final class ReservePlanner {
         lastFlushNanos = nowNanos;
     }
 
-    /** Records that a fault or a hedge has cost a chunk. Its replacement is postponed while half of the reserves remain. */
+    /** Records that a failed or silent server has cost a chunk. Its replacement is postponed while half of the reserves remain. */
     void recordLoss(long nowNanos) {
         if (replacementNanos <= nowNanos) {
             replacementNanos = nowNanos + random.nextLong(MAX_POSTPONEMENT_NANOS);
         }
     }
 
+    /** Records that all feeds may be creating chunks for waiting flushes. For 1 to 3 s, a half empty chunk needs no reserve. */
+    void holdReserves(long nowNanos) {
+        holdEndNanos = nowNanos + drawDelayNanos();
+    }
+
     Decision decideCreation(State state, long nowNanos) {
+        if (nowNanos < holdEndNanos
+                && state.uncoveredBytes < -chunkSizeBytes / 2
+                && !state.isUrgent
+                && !state.awaitsReserves) {
+            return new Decision(Action.NONE, holdEndNanos);
+        }
         int reserveCount = (int) state.chunks.stream().filter(Chunk::isReserved).count();
         int requiredCount = countChunks(state.uncoveredBytes);
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {
-            // One reserve beyond the expected bytes is for a hedge.
+            // The spare chunks are for hedges, some of which cost reserves just before the leader fails.
             double bytesPerNano = sampleNanos < MIN_SAMPLE_NANOS ? 0 : sampleBytes / sampleNanos;
-            long expectedBytes = (long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes);
-            int fullCount = Math.max(MIN_RESERVE_COUNT, countChunks(expectedBytes) + 1);
+
+            int expectedCount = countChunks((long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes));
+            int fullCount = MIN_RESERVE_COUNT + (expectedCount > 1 ? expectedCount * 5 / 4 : 0);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
-            int missingCount = isPostponed ? fullCount / 2 : 0;
+
             int activeCount = reserveCount == state.chunks.size() ? 1 : 0;
-            requiredCount = Math.max(requiredCount, fullCount - missingCount + activeCount);
+            requiredCount = Math.max(requiredCount, fullCount - (isPostponed ? fullCount / 2 : 0) + activeCount);
             recheckNanos = isPostponed ? replacementNanos : recheckNanos;
         }
         if (state.openChunkCount >= Protocols.MAX_OPEN_CHUNKS) {
-            return Decision.NONE;
+            return new Decision(Action.NONE, Long.MAX_VALUE);
         }
         if (reserveCount < requiredCount || (state.isUrgent && reserveCount == 0)) {
             return new Decision(Action.CREATE, recheckNanos);
@@ -123,7 +134,7 @@ final class ReservePlanner {
                 && listCommonMembers(state).isEmpty()) {
             alternativeNanos = Long.MAX_VALUE;
         } else if (alternativeNanos == Long.MAX_VALUE) {
-            delayAlternative(nowNanos);
+            alternativeNanos = nowNanos + drawDelayNanos();
         }
         return nowNanos >= alternativeNanos
                 ? new Decision(Action.SEEK_ALTERNATIVE, recheckNanos)
@@ -139,13 +150,13 @@ final class ReservePlanner {
                 || !candidate.memberIds.containsAll(listCommonMembers(state))
                 || (!hasReserveWithoutSuspect(state) && Collections.disjoint(candidate.memberIds, state.suspectIds));
         if (!isImprovement) {
-            delayAlternative(nowNanos);
+            alternativeNanos = nowNanos + drawDelayNanos();
         }
         return isImprovement;
     }
 
-    private void delayAlternative(long nowNanos) {
-        alternativeNanos = nowNanos + random.nextLong(ALTERNATIVE_DELAY_NANOS, 3 * ALTERNATIVE_DELAY_NANOS);
+    private long drawDelayNanos() {
+        return random.nextLong(ALTERNATIVE_DELAY_NANOS, 3 * ALTERNATIVE_DELAY_NANOS);
     }
 
     private static boolean hasReserveWithoutSuspect(State state) {

@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * is no memory. This is the only state that callers share with the writer's loop. Futures complete outside the lock.
  */
 final class WriteBuffer {
-    /** A write is copied in slices of this size, each wholly or not at all. */
-    private static final int MAX_BATCH_PAYLOAD_BYTES = 1 << 20;
+    /** A write is copied in slices of this size, each wholly or not at all. It is also the largest batch. */
+    private static final int MAX_SLICE_BYTES = 1 << 20;
+
+    /**
+     * The largest batch of a stream that flushes. A flush must still send the unfinished batch, and each member forwards a batch
+     * only when it has all of it.
+     */
+    private static final int MAX_RECORDING_BATCH_BYTES = 128 << 10;
 
     private static final int MIN_BATCH_PAYLOAD_BYTES = Packets.MAX_PAYLOAD_BYTES - Packets.HEADER_BYTES;
     private static final int MAX_PENDING_CALL_COUNT = 1 << 16;
@@ -161,7 +167,7 @@ final class WriteBuffer {
                 window.addBatch(finishedBatches.remove());
             }
             isDrainScheduled = false;
-            boolean isBlocked = !blockedCalls.isEmpty() || group.getBudget().hasWaiters();
+            boolean isBlocked = !blockedCalls.isEmpty() || group.budget.hasWaiters();
             state = new State(writtenOffset, lastFlushPoint, hasFlushed, isBlocked, isFinished);
         }
         completedWrites.forEach(write -> write.complete(null));
@@ -171,7 +177,7 @@ final class WriteBuffer {
     /** Frees a batch that the window no longer needs. The caller drains afterwards. */
     synchronized void releaseBatch(ByteBuf batch) {
         bufferedBytes -= batch.capacity();
-        group.getBudget().release(batch.capacity());
+        group.budget.release(batch.capacity());
         batch.release();
     }
 
@@ -223,7 +229,7 @@ final class WriteBuffer {
                     "the stream has %d pending calls; wait for the futures of earlier calls",
                     MAX_PENDING_CALL_COUNT);
             failure = overflow;
-            group.getLoop().trySubmit(() -> overflowHandler.accept(overflow));
+            group.loop.trySubmit(() -> overflowHandler.accept(overflow));
         }
         if (failure == null && isClosed) {
             return LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the stream is closed");
@@ -259,19 +265,12 @@ final class WriteBuffer {
     /** Returns whether all of {@code source} was copied. */
     private boolean copyBytes(ByteBuffer source) {
         while (source.hasRemaining()) {
-            int sliceBytes = Math.min(source.remaining(), MAX_BATCH_PAYLOAD_BYTES);
-            if (openBatch == null || openBatch.getRemainingPayloadBytes() < sliceBytes) {
-                finishOpenBatch();
-                // Batches grow with the unflushed length, so that a bulk copy travels in large messages.
-                long unflushedBytes = Math.min(writtenOffset - lastFlushPoint, MAX_BATCH_PAYLOAD_BYTES);
-                int payloadCapacity = Math.max(Math.max(sliceBytes, MIN_BATCH_PAYLOAD_BYTES), (int) unflushedBytes);
-                if (!acquireMemory(PacketBatch.computeCapacity(payloadCapacity, maxPacketPayloadBytes))) {
-                    return false;
-                }
-                openBatch = createBatch(payloadCapacity);
+            int sliceBytes = Math.min(source.remaining(), MAX_SLICE_BYTES);
+            if (openBatch != null && openBatch.getRemainingPayloadBytes() >= sliceBytes) {
+                appendBytes(openBatch, source, sliceBytes);
+            } else if (!copyToNewBatches(source, sliceBytes)) {
+                return false;
             }
-            openBatch.appendBytes(source, sliceBytes);
-            writtenOffset += sliceBytes;
             if (!hasWritten) {
                 // The first chunk is created while the caller goes on writing.
                 hasWritten = true;
@@ -281,18 +280,46 @@ final class WriteBuffer {
         return true;
     }
 
+    /** Copies all {@code sliceBytes} and returns true, or copies none because there is no memory for all. */
+    private boolean copyToNewBatches(ByteBuffer source, int sliceBytes) {
+        finishOpenBatch();
+        int maxBatchBytes = hasFlushed ? MAX_RECORDING_BATCH_BYTES : MAX_SLICE_BYTES;
+        int fullBatchCount = (sliceBytes - 1) / maxBatchBytes;
+        int lastBatchBytes = sliceBytes - fullBatchCount * maxBatchBytes;
+        // Batches grow with the unflushed length, so that a bulk copy travels in large messages.
+        int unflushedBytes = (int) Math.min(writtenOffset - lastFlushPoint, maxBatchBytes);
+        int lastCapacity = Math.max(Math.max(lastBatchBytes, MIN_BATCH_PAYLOAD_BYTES), unflushedBytes);
+        if (!acquireMemory(fullBatchCount * PacketBatch.computeCapacity(maxBatchBytes, maxPacketPayloadBytes)
+                + PacketBatch.computeCapacity(lastCapacity, maxPacketPayloadBytes))) {
+            return false;
+        }
+        for (int index = 0; index < fullBatchCount; index++) {
+            openBatch = createBatch(maxBatchBytes);
+            appendBytes(openBatch, source, maxBatchBytes);
+            finishOpenBatch();
+        }
+        openBatch = createBatch(lastCapacity);
+        appendBytes(openBatch, source, lastBatchBytes);
+        return true;
+    }
+
+    private void appendBytes(PacketBatch batch, ByteBuffer source, int byteCount) {
+        batch.appendBytes(source, byteCount);
+        writtenOffset += byteCount;
+    }
+
     private PacketBatch createBatch(int payloadCapacity) {
         return new PacketBatch(
-                group.getLoop().getAllocator(), fileId, writtenOffset, payloadCapacity, maxPacketPayloadBytes);
+                group.loop.getAllocator(), fileId, writtenOffset, payloadCapacity, maxPacketPayloadBytes);
     }
 
     private boolean acquireMemory(int byteCount) {
-        if (bufferedBytes >= group.getStreamBufferBytes() || isWaitingForBudget) {
+        if (bufferedBytes >= group.streamBufferBytes || isWaitingForBudget) {
             return false;
         }
         if (hasBudgetGrant) {
             hasBudgetGrant = false;
-            group.getBudget().forceAcquire(byteCount);
+            group.budget.forceAcquire(byteCount);
         } else if (!group.acquireOrWait(byteCount, () -> useBudgetGrant(byteCount))) {
             isWaitingForBudget = true;
             return false;
@@ -311,7 +338,7 @@ final class WriteBuffer {
         synchronized (this) {
             hasBudgetGrant = false;
         }
-        group.getBudget().release(grantedBytes);
+        group.budget.release(grantedBytes);
     }
 
     private void addFlush(CompletableFuture<Long> result) {
@@ -326,7 +353,7 @@ final class WriteBuffer {
             return;
         }
         if (openBatch == null) {
-            group.getBudget().forceAcquire(Packets.HEADER_BYTES);
+            group.budget.forceAcquire(Packets.HEADER_BYTES);
             bufferedBytes += Packets.HEADER_BYTES;
             openBatch = createBatch(0);
         }
@@ -338,7 +365,7 @@ final class WriteBuffer {
     private void scheduleDrain() {
         if (!isDrainScheduled) {
             isDrainScheduled = true;
-            group.getLoop().trySubmit(drainTask);
+            group.loop.trySubmit(drainTask);
         }
     }
 }

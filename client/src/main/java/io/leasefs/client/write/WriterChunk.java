@@ -1,6 +1,8 @@
 package io.leasefs.client.write;
 
+import com.google.common.collect.Lists;
 import io.leasefs.client.write.SuspectServers.Cause;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateReplica;
@@ -13,7 +15,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to create a chunk and, once that is logged, the open chunk. It records its pipeline's responses, and the
@@ -24,17 +25,25 @@ final class WriterChunk implements WriteStream.Listener {
         /** Follows every response. */
         void advanceStream();
 
+        /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
+        void onChunkLogged(WriterChunk chunk);
+
+        void onAttemptFailed(LeaseFsException cause);
+
+        void onProbeAnswered(PipelineProbe probe);
+
         void onBroken(WriterChunk chunk, Failure failure);
     }
 
-    private final CreateReplica replica;
-    private final List<Long> memberIds;
-    private final boolean isInOneDomain;
+    final CreateReplica replica;
+    final List<Long> memberIds;
+    final boolean isInOneDomain;
+    final PipelineProbe probe = new PipelineProbe();
     private final SuspectServers suspects;
     private final Listener listener;
     private final WriteStream stream;
     private final ChunkSeal.Builder seal = ChunkSeal.newBuilder();
-    private @Nullable PipelineProbe probe;
+
     private Progress lastAcknowledgement = Progress.getDefaultInstance();
     private boolean isCreated;
     private boolean isRetired;
@@ -46,9 +55,9 @@ final class WriterChunk implements WriteStream.Listener {
         this.replica = replica;
         this.memberIds = listStorageIds(replica.getMembersList());
         this.isInOneDomain = isInOneDomain;
-        this.suspects = group.getSuspects();
+        this.suspects = group.suspects;
         this.listener = listener;
-        this.stream = group.getLoop().getPipelinePool().openWriteStream(replica, this);
+        this.stream = group.loop.getPipelinePool().openWriteStream(replica, this);
     }
 
     static List<Long> listStorageIds(List<ServerEndpoint> members) {
@@ -59,33 +68,17 @@ final class WriterChunk implements WriteStream.Listener {
         return replica.getChunkIndex();
     }
 
-    long getPipelineId() {
-        return replica.getPipelineId();
-    }
-
-    List<Long> getMemberIds() {
-        return memberIds;
-    }
-
     boolean hasAnyMember(Collection<Long> storageIds) {
         return !storageIds.isEmpty() && !Collections.disjoint(storageIds, memberIds);
-    }
-
-    boolean isInOneDomain() {
-        return isInOneDomain;
     }
 
     boolean isCreated() {
         return isCreated;
     }
 
-    String describeChunk() {
-        return "chunk %d on %s"
-                .formatted(
-                        getIndex(),
-                        replica.getMembersList().stream()
-                                .map(ServerEndpoint::getAddress)
-                                .toList());
+    @Override
+    public String toString() {
+        return "chunk " + getIndex() + " on " + Lists.transform(replica.getMembersList(), ServerEndpoint::getAddress);
     }
 
     /** Ends the reserved state. The first packet will be the one at {@code position}, which has file offset {@code offset}. */
@@ -104,8 +97,8 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     /**
-     * Ends the chunk at {@code flushPoint} if another flush of {@code flushBytes} would not fit. A flush across two chunks
-     * waits for their syncs one after the other. It gives up at most a quarter of the chunk.
+     * Ends the chunk at {@code flushPoint} if another flush of {@code flushBytes} would not fit. A flush across two
+     * chunks waits for their syncs one after the other. At most a quarter of the chunk stays unused.
      */
     void avoidSplitFlush(long flushPoint, long flushBytes) {
         if (flushPoint + flushBytes > limitOffset && flushBytes <= replica.getCapacityBytes() / 4) {
@@ -163,23 +156,20 @@ final class WriterChunk implements WriteStream.Listener {
         return seal.setChunkIndex(getIndex()).build();
     }
 
-    /** Sends a probe, unless one was sent at {@code minSendNanos} or later, and returns the latest. */
-    PipelineProbe probePipeline(long minSendNanos, long nowNanos) {
-        if (probe == null || probe.getSendNanos() < minSendNanos) {
-            probe = new PipelineProbe(memberIds.size(), nowNanos);
+    /** Sends a probe behind bytes that take {@code transferNanos}, unless one was sent at {@code minSendNanos} or later. */
+    void probePipeline(PipelineHealth health, long minSendNanos, long transferNanos, long nowNanos) {
+        if (probe.startProbe(minSendNanos, nowNanos, transferNanos, health.getProbeDelayNanos())) {
             stream.sendProbe();
         }
-        return probe;
     }
 
-    /** Suspects the member that has not answered a probe which was sent from {@code minSendNanos} to {@code maxSendNanos}. */
-    void suspectSilentMember(long minSendNanos, long maxSendNanos) {
-        if (probe != null
-                && !probe.isAnswered()
-                && probe.getSendNanos() >= minSendNanos
-                && probe.getSendNanos() <= maxSendNanos) {
-            suspects.addSuspect(memberIds.get(probe.getSilentMemberIndex()), Cause.CONNECTION);
+    /** Suspects the member that has missed a probe's deadline, and returns that deadline if it is still ahead. */
+    long suspectSilentMember(long nowNanos) {
+        if (nowNanos < probe.getDeadlineNanos()) {
+            return probe.getDeadlineNanos();
         }
+        suspects.addSuspect(memberIds.get(probe.getAnswerCount()), Cause.CONNECTION);
+        return Long.MAX_VALUE;
     }
 
     void clearSuspects(Cause refutedCause) {
@@ -189,6 +179,7 @@ final class WriterChunk implements WriteStream.Listener {
     @Override
     public void onCreated() {
         isCreated = true;
+        probe.cancelDeadline();
         clearSuspects(Cause.CONNECTION);
         listener.advanceStream();
     }
@@ -196,13 +187,16 @@ final class WriterChunk implements WriteStream.Listener {
     @Override
     public void onAcknowledged(Progress progress) {
         lastAcknowledgement = progress;
+        probe.cancelDeadline();
         listener.advanceStream();
     }
 
     @Override
     public void onMemberStatus(MemberStatus status) {
-        if (probe != null && isMember(status)) {
-            probe.recordStatus(status);
+        if (isMember(status)) {
+            if (probe.recordAnswer(status.getMemberIndex()) && isCreated) {
+                listener.onProbeAnswered(probe);
+            }
             suspects.clearSuspect(memberIds.get(status.getMemberIndex()), Cause.CONNECTION);
             listener.advanceStream();
         }
@@ -210,15 +204,12 @@ final class WriterChunk implements WriteStream.Listener {
 
     @Override
     public void onMemberDelay(MemberStatus status) {
-        if (isMember(status)) {
-            long storageId = memberIds.get(status.getMemberIndex());
-            if (status.getDelayNanos() == 0) {
-                suspects.clearSuspect(storageId, Cause.DISK);
-            } else {
-                suspects.addSuspect(storageId, Cause.DISK);
-            }
-            listener.advanceStream();
+        if (isMember(status) && status.getDelayNanos() == 0) {
+            suspects.clearSuspect(memberIds.get(status.getMemberIndex()), Cause.DISK);
+        } else if (isMember(status)) {
+            suspects.addSuspect(memberIds.get(status.getMemberIndex()), Cause.DISK);
         }
+        listener.advanceStream();
     }
 
     @Override

@@ -1,36 +1,46 @@
 package io.leasefs.client.write;
 
 import io.leasefs.client.metadata.MetadataClient;
-import io.leasefs.client.runtime.AdaptiveTimeout;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
+import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The writers of one loop, and what they share. The budget and the suspects are shared with the other loops too. */
 public final class WriterGroup {
     private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long ROLL_OVER_NANOS = Duration.ofSeconds(3).toNanos();
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-    private final ClientLoop loop;
-    private final MetadataClient metadata;
-    private final MemoryBudget budget;
-    private final SuspectServers suspects;
-    private final long streamBufferBytes;
-    private final Duration flushTimeout;
+    final ClientLoop loop;
+    final EventLoop eventLoop;
+    final MetadataClient metadata;
+    final MemoryBudget budget;
+    final SuspectServers suspects;
+    final long streamBufferBytes;
+    final Duration flushTimeout;
+    final PipelineHealth sharedHealth = new PipelineHealth();
+
+    final CloseQueue closeQueue;
+
+    /** The next pipelines of the recordings that have just closed. A new file takes one over, and with it three connections. */
+    final Queue<List<Long>> releasedPipelines = new ArrayDeque<>();
+
+    private final AtomicInteger writerCount = new AtomicInteger();
     private final Runnable exhaustionHandler;
-    private final PipelineHealth bulkHealth = new PipelineHealth();
-    private final AdaptiveTimeout createTimeout;
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
-    private final CloseQueue closeQueue;
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
 
     /** Creates a group that runs {@code exhaustionHandler}, on any thread, when a writer waits for {@code budget}. */
@@ -43,8 +53,9 @@ public final class WriterGroup {
             Duration flushTimeout,
             Runnable exhaustionHandler) {
         this.loop = loop;
-        this.closeQueue = new CloseQueue(loop.getEventLoop());
-        this.createTimeout = new AdaptiveTimeout(loop.getEventLoop(), Duration.ofMillis(120));
+        this.eventLoop = loop.getEventLoop();
+        this.closeQueue = new CloseQueue(eventLoop);
+
         this.metadata = metadata;
         this.budget = budget;
         this.suspects = suspects;
@@ -53,13 +64,20 @@ public final class WriterGroup {
         this.exhaustionHandler = exhaustionHandler;
     }
 
+    /** Counts the writers that are open or being opened. Any thread may call it. */
+    public int getWriterCount() {
+        return writerCount.get();
+    }
+
     /** Applies a create or append edit, and returns the writer of the lease that it grants. */
     public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
+        writerCount.incrementAndGet();
         var result = new CompletableFuture<AsyncWriter>();
         CompletableFuture<MetadataClient.EditOutcome> outcome =
                 metadata.withToken(token).applyEdit(edit);
         outcome.whenComplete((value, error) -> {
             if (error != null) {
+                writerCount.decrementAndGet();
                 result.completeExceptionally(error);
             } else if (!loop.trySubmit(() -> startWriter(path, value, result))) {
                 result.completeExceptionally(Failures.createClientClosed());
@@ -88,55 +106,18 @@ public final class WriterGroup {
     public CompletableFuture<Void> closeWriters() {
         return loop.submit(result -> {
             for (ChunkWriter writer : List.copyOf(writers)) {
-                if (!writer.getBuffer().isClosed()) {
+                if (!writer.buffer.isClosed()) {
                     writer.abort(Failures.createClientClosed());
                 }
             }
-            var deadline = new Deadline(loop.getEventLoop(), CLOSE_TIMEOUT.toNanos(), () -> result.complete(null));
+            var deadline = new Deadline(eventLoop, CLOSE_TIMEOUT.toNanos(), () -> result.complete(null));
             CompletableFuture.allOf(
-                            writers.stream().map(ChunkWriter::getCloseResult).toArray(CompletableFuture[]::new))
+                            writers.stream().map(writer -> writer.closeResult).toArray(CompletableFuture[]::new))
                     .whenComplete((value, error) -> {
                         deadline.cancel();
                         result.complete(null);
                     });
         });
-    }
-
-    ClientLoop getLoop() {
-        return loop;
-    }
-
-    MetadataClient getMetadata() {
-        return metadata;
-    }
-
-    MemoryBudget getBudget() {
-        return budget;
-    }
-
-    CloseQueue getCloseQueue() {
-        return closeQueue;
-    }
-
-    SuspectServers getSuspects() {
-        return suspects;
-    }
-
-    long getStreamBufferBytes() {
-        return streamBufferBytes;
-    }
-
-    Duration getFlushTimeout() {
-        return flushTimeout;
-    }
-
-    /** Returns the health that streams without a flush share, because a small file has no history of its own. */
-    PipelineHealth getBulkHealth() {
-        return bulkHealth;
-    }
-
-    AdaptiveTimeout getCreateTimeout() {
-        return createTimeout;
     }
 
     /** Acquires {@code byteCount} and returns true, or runs {@code grantHandler} on the loop once it is acquired. */
@@ -148,7 +129,13 @@ public final class WriterGroup {
         return false;
     }
 
+    void releasePipeline(List<Long> memberIds) {
+        releasedPipelines.add(memberIds);
+        eventLoop.schedule(ROLL_OVER_NANOS, () -> releasedPipelines.remove(memberIds));
+    }
+
     void removeWriter(ChunkWriter writer) {
+        writerCount.decrementAndGet();
         writers.remove(writer);
         loop.removeOperation(writer);
     }
@@ -156,7 +143,7 @@ public final class WriterGroup {
     private void startWriter(String path, MetadataClient.EditOutcome outcome, CompletableFuture<AsyncWriter> result) {
         var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path);
         writers.add(writer);
-        writer.getCloseResult().whenComplete((value, error) -> outcome.session().removeWriter());
+        writer.closeResult.whenComplete((value, error) -> outcome.session().removeWriter());
         loop.addOperation(writer);
         writer.checkSession();
         var asyncWriter = new AsyncWriter(loop, writer);
@@ -166,11 +153,11 @@ public final class WriterGroup {
     }
 
     private void scheduleReclaim() {
-        loop.getEventLoop().schedule(RECLAIM_INTERVAL_NANOS, () -> {
+        eventLoop.schedule(RECLAIM_INTERVAL_NANOS, () -> {
             isReclaiming.set(false);
             if (budget.hasWaiters()) {
                 for (ChunkWriter writer : List.copyOf(writers)) {
-                    writer.getBuffer().finishOpenBatch();
+                    writer.buffer.finishOpenBatch();
                     writer.advanceStream();
                 }
                 startReclaiming();

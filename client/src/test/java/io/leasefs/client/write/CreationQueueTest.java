@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CreationQueueTest {
-    private static final long BASE_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+    private final PipelineHealth health = new PipelineHealth();
 
     private final CreationQueue queue = new CreationQueue();
 
@@ -25,40 +25,43 @@ class CreationQueueTest {
         one edit at a time               | LOGGING CREATED          | 0    | false   | false  | 0   | 2
         a break ends later attempts      | CREATED BROKEN CREATED   | 0    | false   | false  | 1   | 1
         an edit never times out          | LOGGING CREATING         | 9000 | true    | true   | 0   | 1
-        suspect before the timeout       | CREATING                 | 99   | true    | true   | 0   | 1
-        suspect while packets wait       | CREATING                 | 100  | true    | true   | 0   | 0
-        no suspect, before the timeout   | CREATING                 | 399  | false   | true   | 0   | 1
-        no suspect while packets wait    | CREATING                 | 400  | false   | true   | 0   | 0
-        background, before the timeout   | CREATING                 | 1599 | true    | false  | 0   | 1
-        background                       | CREATING                 | 1600 | false   | false  | 0   | 0
+        suspect before the timeout       | CREATING                 | 119  | true    | true   | 0   | 1
+        suspect while packets wait       | CREATING                 | 120  | true    | true   | 0   | 0
+        no suspect, before the timeout   | CREATING                 | 1919 | false   | true   | 0   | 1
+        no suspect while packets wait    | CREATING                 | 1920 | false   | true   | 0   | 0
+        background, before the timeout   | CREATING                 | 1919 | true    | false  | 0   | 1
+        background                       | CREATING                 | 1920 | false   | false  | 0   | 0
         """)
     void decidesSteps(
             String name,
             String stages,
             long ageMillis,
-            boolean hasNewSuspect,
+            boolean hasSuspect,
             boolean isUrgent,
             int expectedLogCount,
             int expectedKeepCount) {
         List<Attempt> attempts = Splitter.on(' ')
                 .splitToStream(stages)
-                .map(stage -> new Attempt(Stage.valueOf(stage), MILLISECONDS.toNanos(ageMillis), hasNewSuspect))
+                .map(stage -> new Attempt(Stage.valueOf(stage), MILLISECONDS.toNanos(ageMillis), hasSuspect))
                 .toList();
 
-        assertThat(queue.decideSteps(attempts, BASE_TIMEOUT_NANOS, isUrgent))
+        assertThat(queue.decideSteps(attempts, health, isUrgent))
                 .isEqualTo(new Decision(expectedLogCount, expectedKeepCount));
     }
 
     @Test
     void doublesTimeoutAfterEachLateAttemptUntilOneSucceeds() {
-        for (int index = 0; index < 2; index++) {
-            queue.decideSteps(List.of(new Attempt(Stage.CREATING, Long.MAX_VALUE, true)), BASE_TIMEOUT_NANOS, true);
-        }
-        assertThat(queue.getTimeoutNanos(BASE_TIMEOUT_NANOS)).isEqualTo(4 * BASE_TIMEOUT_NANOS);
+        assertThat(List.of(isDiscardedAt(120), isDiscardedAt(239), isDiscardedAt(240), isDiscardedAt(479)))
+                .containsExactly(true, false, true, false);
 
-        queue.decideSteps(List.of(new Attempt(Stage.CREATED, 0, false)), BASE_TIMEOUT_NANOS, true);
+        queue.decideSteps(List.of(new Attempt(Stage.CREATED, 0, false)), health, true);
 
-        assertThat(queue.getTimeoutNanos(BASE_TIMEOUT_NANOS)).isEqualTo(2 * BASE_TIMEOUT_NANOS);
+        assertThat(List.of(isDiscardedAt(239), isDiscardedAt(240))).containsExactly(false, true);
+    }
+
+    private boolean isDiscardedAt(long ageMillis) {
+        var attempt = new Attempt(Stage.CREATING, MILLISECONDS.toNanos(ageMillis), true);
+        return queue.decideSteps(List.of(attempt), health, true).keepCount() == 0;
     }
 
     @ParameterizedTest

@@ -12,7 +12,9 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +180,29 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
         assertThat(cluster.listFiles())
                 .extracting(file -> file.lease().openChunks().size())
                 .containsOnly(3);
+    }
+
+    @Test
+    void rollOverAcrossFailoverOpensNoConnectionAndCreatesReservesLater() throws IOException {
+        var connectionIds = new HashSet<Long>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.protocol().equals(Protocols.PIPELINE)
+                    || envelope.source().equals(writerClient.getHost())) {
+                connectionIds.add(envelope.connectionId());
+            }
+        });
+        cluster.runFor(Duration.ofSeconds(40));
+        Set<Long> earlierIds = Set.copyOf(connectionIds);
+        cluster.waitForLeader().pauseProcess();
+
+        cluster.waitForResult(writer.close());
+        flushNext(writerClient.createFile("/next").getAsyncWriter(), 1000);
+        cluster.runFor(Duration.ofMillis(500));
+
+        assertThat(connectionIds).isEqualTo(earlierIds);
+        assertThat(cluster.getFile("/next").getOpenChunks()).hasSize(1);
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.getFile("/next").getOpenChunks()).hasSize(3);
     }
 
     private List<SimulatedChunkServer> getMembers(int openChunkIndex) {

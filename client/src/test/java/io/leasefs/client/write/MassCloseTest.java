@@ -16,13 +16,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MassCloseTest extends SimulatedClientFixture {
-    /** The client has two loops, and each allows 32 closes. */
+    /** The client has two loops, and each allows 32 closes of recordings. */
     @ParameterizedTest
-    @CsvSource({"500, 64", "1500, 80"})
-    void boundsClosesInFlightUntilQueueTimeout(int outageMillis, int expectedSentCount) throws IOException {
+    @CsvSource({"true, 500, 64", "true, 1500, 80", "false, 500, 80"})
+    void boundsClosesInFlightUntilQueueTimeout(boolean isRecording, int outageMillis, int expectedSentCount)
+            throws IOException {
         List<AsyncWriter> writers = new ArrayList<>();
         for (int index = 0; index < 80; index++) {
-            writers.add(startRecording(writerClient, PATH + index));
+            writers.add(
+                    isRecording
+                            ? startRecording(writerClient, PATH + index)
+                            : writerClient.createFile(PATH + index).getAsyncWriter());
         }
         Set<Long> sentRequestIds = new HashSet<>();
         cluster.getNetwork().observeSends(envelope -> {
@@ -40,7 +44,7 @@ class MassCloseTest extends SimulatedClientFixture {
         assertThat(sentRequestIds).hasSize(expectedSentCount);
         cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
         for (CompletableFuture<Long> close : closes) {
-            assertThat(cluster.waitForResult(close)).isEqualTo(1000);
+            assertThat(cluster.waitForResult(close)).isEqualTo(isRecording ? 1000 : 0);
         }
     }
 }

@@ -6,40 +6,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PipelineHealthTest {
     private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
-    private static final PipelineHealth.Wait FIRST_WAIT = new PipelineHealth.Wait(0, 0, true, false, false);
 
     private final PipelineHealth health = new PipelineHealth();
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-        # case                        | hedges | bytes   | flush | suspect | no leader | delay
-        flush                         | 0      | 0       | true  | false   | false     | 80
-        large flush                   | 0      | 4000000 | true  | false   | false     | 120
-        known suspect                 | 0      | 0       | true  | true    | false     | 20
-        reserve cannot be replaced    | 0      | 0       | true  | false   | true      | 160
-        suspect without a leader      | 0      | 0       | true  | true    | true      | 20
-        bulk write                    | 0      | 0       | false | false   | false     | 320
-        first hedge                   | 1      | 0       | true  | false   | false     | 120
-        first hedge with a suspect    | 1      | 0       | true  | true    | false     | 30
-        third hedge                   | 3      | 0       | true  | false   | false     | 270
+        # case                        | hedges | flush | no leader | delay
+        flush                         | 0      | true  | false     | 80
+        reserve cannot be replaced    | 0      | true  | true      | 320
+        bulk write                    | 0      | false | false     | 320
+        first hedge                   | 1      | true  | false     | 120
+        third hedge                   | 3      | true  | false     | 270
         """)
-    void computesDelay(
-            String name,
-            int hedgeCount,
-            long byteCount,
-            boolean isFlush,
-            boolean hasSuspect,
-            boolean isLeaderAbsent,
-            long expectedMillis) {
-        var wait = new PipelineHealth.Wait(hedgeCount, byteCount, isFlush, hasSuspect, isLeaderAbsent);
-
-        assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(wait))).isEqualTo(expectedMillis);
+    void computesDelay(String name, int hedgeCount, boolean isFlush, boolean isLeaderAbsent, long expectedMillis) {
+        assertThat(health.computeDelayNanos(hedgeCount, isFlush, isLeaderAbsent))
+                .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
     }
 
     @ParameterizedTest(name = "{0}")
@@ -56,35 +42,38 @@ class PipelineHealthTest {
         long nowNanos = 0;
         for (String millis : WORDS.split(commitMillis)) {
             nowNanos += SECONDS.toNanos(1);
-            health.recordCommit(nowNanos, MILLISECONDS.toNanos(Long.parseLong(millis)), 0);
+            health.recordCommit(nowNanos, MILLISECONDS.toNanos(Long.parseLong(millis)));
         }
 
-        assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(FIRST_WAIT))).isEqualTo(expectedMillis);
+        assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(0, true, false)))
+                .isEqualTo(expectedMillis);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 10000", "319, 10000", "320, 320", "60000, 10000"})
-    void forgetsOlderSuspectsDuringStall(long stallMillis, long expectedAgeMillis) {
-        assertThat(health.getSuspectAgeNanos(MILLISECONDS.toNanos(stallMillis)))
-                .isEqualTo(MILLISECONDS.toNanos(expectedAgeMillis));
-    }
-
-    @ParameterizedTest
+    @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-        ''                        | -1
-        answered answered         | 0
-        pending answered          | -1
-        suspect answered          | 1
-        suspect suspect           | -1
-        overlapping answered      | -1
-        suspect suspect answered  | 2
+        # case                       | round trip | commit | probe delay
+        slow disks do not raise it   | 2          | 200    | 40
+        a slow network raises it     | 50         | 200    | 74
+        the hedge delay bounds it    | 100        | 60     | 89
         """)
-    void choosesReserve(String states, int expectedIndex) {
-        List<PipelineHealth.Reserve> reserves = WORDS.splitToStream(states)
-                .map(state -> new PipelineHealth.Reserve(
-                        state.equals("suspect"), !state.equals("pending"), state.equals("overlapping")))
-                .toList();
+    void adaptsProbeDelay(String name, long roundTripMillis, long commitMillis, long expectedMillis) {
+        for (int second = 1; second <= 10; second++) {
+            health.recordAnswer(SECONDS.toNanos(second), MILLISECONDS.toNanos(roundTripMillis));
+            health.recordCommit(SECONDS.toNanos(second), MILLISECONDS.toNanos(commitMillis));
+        }
 
-        assertThat(PipelineHealth.chooseReserve(reserves)).isEqualTo(expectedIndex);
+        assertThat(NANOSECONDS.toMillis(health.getProbeDelayNanos())).isEqualTo(expectedMillis);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case                        | silent | reserves | delay
+        every reserve has a suspect   | false  | true     | 100
+        first flush                   | false  | false    | 200
+        the network may just be slow  | true   | true     | 160
+        """)
+    void computesCreationDelay(String name, boolean isSilent, boolean hasReserves, long expectedMillis) {
+        assertThat(health.computeCreationDelayNanos(MILLISECONDS.toNanos(100), isSilent, hasReserves))
+                .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
     }
 }

@@ -58,13 +58,13 @@ class ReservePlannerTest {
     @CsvSource(delimiter = '|', textBlock = """
         # bytes per second | room in the active chunk | losses | reserves
         37500              | 0                        | 0      | 2
-        1000000            | 0                        | 0      | 4
-        1000000            | 60000000                 | 0      | 3
-        12500000           | 0                        | 0      | 31
-        900000000          | 0                        | 0      | 33
+        1000000            | 0                        | 0      | 5
+        1000000            | 60000000                 | 0      | 4
+        12500000           | 0                        | 0      | 39
+        900000000          | 0                        | 0      | 42
         37500              | 0                        | 2      | 1
-        12500000           | 0                        | 1      | 16
-        12500000           | 0                        | 20     | 16
+        12500000           | 0                        | 1      | 20
+        12500000           | 0                        | 20     | 20
         """)
     void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
         long nowNanos = SECONDS.toNanos(1);
@@ -106,6 +106,21 @@ class ReservePlannerTest {
 
         assertThat(recheckNanos).isBetween(1L, SECONDS.toNanos(8));
         assertThat(planner.decideCreation(state, recheckNanos).action()).isEqualTo(Action.CREATE);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case                 | uncovered | urgent | at once
+        nearly empty chunk     | -60000000 | false  | NONE
+        more than half full    | -30000000 | false  | CREATE
+        hedge lacks a target   | -60000000 | true   | CREATE
+        """)
+    void holdsReservesAfterRollOver(String name, long uncoveredBytes, boolean isUrgent, Action expectedAction) {
+        State state = createState("*123", uncoveredBytes, true, isUrgent);
+        planner.holdReserves(0);
+
+        assertThat(planner.decideCreation(state, 0).action()).isEqualTo(expectedAction);
+        assertThat(planner.decideCreation(state, SECONDS.toNanos(3)).action()).isEqualTo(Action.CREATE);
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
+import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,6 +33,57 @@ class StalledDiskWriterTest extends SimulatedClientFixture {
 
         assertThat(waitMillis.getFirst()).isLessThan(400);
         assertThat(waitMillis.getLast()).isLessThan(300).isLessThan(waitMillis.getFirst());
+    }
+
+    @Test
+    void keepsAvoidingReserveOnDiskThatStaysSlow() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        SimulatedChunkServer slowServer =
+                cluster.getMembers(cluster.getFile(PATH).getOpenChunks().get(1)).getFirst();
+        slowServer.getDisks().forEach(disk -> disk.stallFor(Duration.ofHours(1)));
+        SimulatedClient otherClient = cluster.createClient();
+        for (int index = 0; index < 6; index++) {
+            otherClient.writeFile("/other-" + index, generateBytes(0, 10));
+        }
+        cluster.runFor(Duration.ofSeconds(30));
+        Duration startTime = getSimulatedTime();
+
+        flushNext(writer, CHUNK_BYTES);
+
+        assertThat(getSimulatedTime().minus(startTime)).isLessThan(Duration.ofMillis(40));
+    }
+
+    @Test
+    void skipsNoReserveOnSlowDiskWithoutLeader() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        SimulatedChunkServer slowServer =
+                cluster.getMembers(cluster.getFile(PATH).getOpenChunks().get(1)).getFirst();
+        slowServer.getDisks().forEach(disk -> disk.setLatency(Duration.ofMillis(200), Duration.ofMillis(201)));
+        for (int index = 0; index < 6; index++) {
+            readerClient.writeFile("/other-" + index, generateBytes(0, 10));
+        }
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        writeNext(writer, 2 * CHUNK_BYTES);
+        cluster.waitUntil(writer.flush()::isDone, Duration.ofSeconds(1));
+
+        assertThat(writer.getFlushedLength()).isEqualTo(1000 + 2 * CHUNK_BYTES);
+        cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
+    }
+
+    @Test
+    void createsFirstChunkAlthoughEveryDiskIsSlow() throws IOException {
+        cluster.getChunkServers()
+                .forEach(server -> server.getDisks()
+                        .forEach(disk -> disk.setLatency(Duration.ofSeconds(5), Duration.ofMillis(5001))));
+        AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
+
+        writeNext(writer, 1000);
+        var flush = writer.flush();
+
+        cluster.waitUntil(flush::isDone, Duration.ofSeconds(25));
+        assertThat(flush).isCompletedWithValue(1000L);
     }
 
     /** Returns the simulated milliseconds that four writers of one client wait, one after another. */

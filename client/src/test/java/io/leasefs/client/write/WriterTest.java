@@ -7,6 +7,8 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -277,6 +279,26 @@ class WriterTest extends SimulatedClientFixture {
         assertFailure(writer.close(), ErrorCode.NOT_ENOUGH_SERVERS);
         cluster.waitUntil(() -> cluster.isFileClosed(PATH));
         assertContent(PATH, 1000);
+    }
+
+    @Test
+    void waitsForColdServersAfterRestartOfAll() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        cluster.getChunkServers().forEach(SimulatedNode::crashProcess);
+        writeNext(writer, 1000);
+        CompletableFuture<Long> flush = writer.flush();
+        cluster.runFor(Duration.ofSeconds(10));
+        MessageRule handshakes = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasCreate));
+
+        cluster.getChunkServers().forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> handshakes.getMatchCount() > 0, Duration.ofSeconds(1));
+        cluster.runFor(Duration.ofMillis(700));
+        assertThat(handshakes.getMatchCount()).isEqualTo(1);
+        handshakes.removeRule();
+
+        cluster.waitUntil(flush::isDone, Duration.ofMillis(50));
+        assertContent(PATH, 2000);
     }
 
     @Test

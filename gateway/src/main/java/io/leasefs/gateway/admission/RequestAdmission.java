@@ -11,16 +11,24 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Counts the downloads, so that they leave capacity for uploads, and the uploads, for which a drain waits. */
+/**
+ * Limits the concurrent downloads, so that they leave capacity for uploads, and counts the uploads that a drain waits
+ * for.
+ */
 public final class RequestAdmission {
-    /** Longer than a load balancer needs to see a failed readiness check. */
+    /** A drain lasts at least this long, so that a load balancer sees the failed readiness check. */
     private static final Duration READINESS_NOTICE_TIME = Duration.ofSeconds(2);
+
+    private static final Duration KEY_FRAME_TIMEOUT = Duration.ofSeconds(5);
 
     private final int maxDownloadCount;
     private final Semaphore downloadPermits;
     private final Monitor uploadMonitor = new Monitor();
     private int uploadCount;
     private final Monitor.Guard hasNoUploads = uploadMonitor.newGuard(() -> uploadCount == 0);
+    private int predictedUploadCount;
+    private final Monitor.Guard hasNoPredictedUploads = uploadMonitor.newGuard(() -> predictedUploadCount == 0);
+    private volatile boolean hasDrainTimedOut;
     private volatile boolean isDraining;
     private volatile boolean wasReadinessChecked;
 
@@ -65,18 +73,37 @@ public final class RequestAdmission {
     }
 
     /**
-     * Turns unready, and returns whether the uploads ended within {@code timeout}. New requests are still served, because
-     * ffmpeg would not notice the refusal of a short segment.
+     * Makes the readiness check fail, and returns whether the uploads ended within {@code timeout}. New requests are
+     * still served, because ffmpeg would not notice the refusal of a short segment.
      */
     public boolean drainUploads(Duration timeout) {
         isDraining = true;
         Duration noticeTime = wasReadinessChecked ? Comparators.min(timeout, READINESS_NOTICE_TIME) : Duration.ZERO;
         Uninterruptibles.sleepUninterruptibly(noticeTime);
         boolean isDrained = uploadMonitor.enterWhenUninterruptibly(hasNoUploads, timeout.minus(noticeTime));
-        if (isDrained) {
+        hasDrainTimedOut = !isDrained;
+        if (isDrained || uploadMonitor.enterWhenUninterruptibly(hasNoPredictedUploads, KEY_FRAME_TIMEOUT)) {
             uploadMonitor.leave();
         }
         return isDrained;
+    }
+
+    public boolean isDraining() {
+        return isDraining;
+    }
+
+    public boolean hasDrainTimedOut() {
+        return hasDrainTimedOut;
+    }
+
+    /** Counts the uploads that end themselves before their next key frame once the drain has timed out. */
+    public void addPredictedUploads(int count) {
+        uploadMonitor.enter();
+        try {
+            predictedUploadCount += count;
+        } finally {
+            uploadMonitor.leave();
+        }
     }
 
     private void addUploads(int count) {

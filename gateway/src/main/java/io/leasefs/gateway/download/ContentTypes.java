@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 
-/** Media types by file extension. None is executed by a browser, so an upload cannot use a reader's credentials. */
+/**
+ * Media types by file extension. A browser runs no script in any of these types, so an uploaded file cannot use a
+ * reader's credentials.
+ */
 public final class ContentTypes {
     static final String TRANSPORT_STREAM = "video/mp2t";
     static final String MP4 = "video/mp4";

@@ -12,7 +12,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Answers GET and HEAD for a path, from one state of it. */
+/**
+ * Answers GET and HEAD for a path. If the path is replaced meanwhile, the response describes only its old or its new
+ * content.
+ */
 public final class DownloadHandler {
     private final FollowSender followSender;
     private final Mp4Sender mp4Sender;
@@ -37,7 +40,7 @@ public final class DownloadHandler {
         exchange.setHeader("Cache-Control", "private, no-cache");
         try {
             while (!trySendPath(exchange, client, path, options)) {
-                // A file replaced the directory between the two steps.
+                // A file replaced the directory between the attempt to open it and the listing.
                 repeatedLookupCount.increment();
             }
         } catch (LeaseFsException error) {
@@ -68,12 +71,7 @@ public final class DownloadHandler {
     }
 
     /** Opens {@code path} again if its file is deleted before the response starts, because another may have replaced it. */
-    public void sendCurrentFile(HttpExchange exchange, LeaseFsClient client, String path, FileSender sender)
-            throws IOException {
-        sendCurrentFile(exchange, client, path, false, sender);
-    }
-
-    private void sendCurrentFile(
+    public void sendCurrentFile(
             HttpExchange exchange, LeaseFsClient client, String path, boolean isPrefix, FileSender sender)
             throws IOException {
         long deletedFileId = -1;
@@ -96,7 +94,12 @@ public final class DownloadHandler {
     private void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
         switch (options) {
-            case ReadOptions.Plain(), ReadOptions.Prefix() -> RangeSender.sendFile(exchange, contentType, input);
+            case ReadOptions.Plain() -> {
+                if (!mp4Sender.tryRedirectPlayer(exchange, input)) {
+                    RangeSender.sendFile(exchange, contentType, input);
+                }
+            }
+            case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, contentType, input);
             case ReadOptions.FollowFromOffset(long offset) ->
                 followSender.followFile(exchange, contentType, input, offset);
             case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);

@@ -94,8 +94,8 @@ final class FollowSender {
     }
 
     /**
-     * The content of a live file does not depend on its current length, so its tag names the file alone. That tag stays
-     * valid for a resumption after the file has closed.
+     * The content of a live file does not depend on its current length, so its entity tag contains only the file id.
+     * That tag stays valid for a resumption after the file has closed.
      */
     private static Validators selectValidators(HttpExchange exchange, LeaseFsInputStream input, long length) {
         Validators current = RangeSender.getValidators(input, length);

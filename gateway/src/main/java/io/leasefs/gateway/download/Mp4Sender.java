@@ -11,15 +11,43 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Sends fragmented MP4 in forms that a browser plays at once. Without an index it reads every fragment's header first. */
+/**
+ * Sends fragmented MP4 in forms that a browser plays at once. Without an index, a browser reads every fragment's header
+ * first.
+ */
 final class Mp4Sender {
+    private static final Set<String> MEDIA_DESTINATIONS = Set.of("video", "audio");
+
     private final Mp4Indexer indexer = new Mp4Indexer();
     private final FollowSender followSender;
 
     Mp4Sender(FollowSender followSender) {
         this.followSender = followSender;
+    }
+
+    /**
+     * Redirects the first request of a media element to the indexed form of a fragmented MP4. Returns false for every
+     * other request, so a download gets the stored bytes.
+     *
+     * <p>The indexed form has other offsets, so a player must send all later requests to the redirect's target, and must
+     * have no bytes of the plain URL. Chromium, the only browser that sends {@code Sec-CH-UA}, does so. See
+     * journal/browser-playback.md.
+     */
+    boolean tryRedirectPlayer(HttpExchange exchange, LeaseFsInputStream input) throws IOException {
+        if (!MEDIA_DESTINATIONS.contains(exchange.getHeader("Sec-Fetch-Dest"))
+                || exchange.getHeader("Sec-CH-UA").isEmpty()
+                || !exchange.getHeader("Range").equals("bytes=0-")) {
+            return false;
+        }
+        long length = input.resolveLength();
+        if (indexer.findIndex(input.getFileId(), length, input::read).isEmpty()) {
+            return false;
+        }
+        redirectToIndexedForm(exchange, length);
+        return true;
     }
 
     /** Sends the file with a segment index after its header, or unchanged if it cannot have one. */
@@ -30,9 +58,7 @@ final class Mp4Sender {
             throw RangeSender.createRangeError(exchange, input.resolveLength());
         }
         if (pinnedLength.isEmpty() && input.isFileOpen()) {
-            // The index grows with the file and shifts every offset, so all requests of a player must name one length.
-            exchange.setHeader("Location", "?" + ReadOptions.INDEXED + "=" + length);
-            exchange.sendEmptyResponse(HttpStatus.TEMPORARY_REDIRECT_307);
+            redirectToIndexedForm(exchange, length);
             return;
         }
         Validators validators = RangeSender.getValidators(input, length);
@@ -66,6 +92,12 @@ final class Mp4Sender {
                     input, index.getHeaderLength(), ByteBuffer.allocate(0), index.findOffset(startSeconds), 0);
             followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
         }
+    }
+
+    /** The index grows with the file and shifts every offset, so all requests of a player must name one length. */
+    private static void redirectToIndexedForm(HttpExchange exchange, long length) throws IOException {
+        exchange.setHeader("Location", "?" + ReadOptions.INDEXED + "=" + length);
+        exchange.sendEmptyResponse(HttpStatus.TEMPORARY_REDIRECT_307);
     }
 
     /** A file's first {@code headerLength} bytes, then {@code insertion}, then the file from {@code resumeOffset} on. */

@@ -40,7 +40,10 @@ public final class RangeSender {
         sendContent(exchange, contentType, length, getValidators(input, length), openFile(input));
     }
 
-    /** The entity tag depends on the length, so a conditional request has to wait for it. */
+    /**
+     * Sends a range that lies within the proven length, and returns false for any other request. A conditional request
+     * must wait for the exact length, because the entity tag depends on it.
+     */
     private static boolean trySendProvenRange(HttpExchange exchange, String contentType, LeaseFsInputStream input)
             throws IOException {
         Matcher range = BOUNDED_RANGE.matcher(exchange.getHeaderList("Range"));

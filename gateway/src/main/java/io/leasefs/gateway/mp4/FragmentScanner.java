@@ -20,8 +20,8 @@ import java.util.concurrent.Executors;
  * Finds the fragments in the first {@code length} bytes of a file, with one small read for each.
  *
  * <p>A box's offset is known only from the previous box, so the reads would be sequential. Therefore several threads
- * search parts of the file for the signature of a fragment, and follow the boxes from there. Their results only spare the
- * sequential pass its reads, so a false signature cannot change the index.
+ * search parts of the file for the signature of a fragment, and follow the boxes from there. The sequential pass uses
+ * their results only as a cache of its own reads, so a false signature cannot change the index.
  */
 final class FragmentScanner {
     private static final int MAX_THREAD_COUNT = 16;
@@ -101,7 +101,8 @@ final class FragmentScanner {
                 offset = getStep(tracks, offset).endOffset();
             }
         } catch (IOException | UnindexableException _) {
-            // The sequential pass meets the same error, unless the signature was false.
+            // The error can be ignored here. If the signature was a real fragment, the sequential pass reports the same
+            // error.
         }
     }
 

@@ -102,7 +102,10 @@ public final class Mp4Index {
         }
     }
 
-    /** A fragment that starts with a key frame gets the time up to the next such one, so that no seek ends in between. */
+    /**
+     * The duration of a fragment that starts with a key frame extends to the next fragment with a key frame, so that a
+     * seek never selects a fragment without one.
+     */
     private static long[] listSeekTimes(List<Samples> allSamples) {
         long[] times = new long[allSamples.size() + 1];
         times[allSamples.size()] =

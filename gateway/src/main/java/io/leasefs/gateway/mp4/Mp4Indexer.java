@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** Indexes fragmented MP4 files. Visible bytes never change, so a cached index only needs extending. Thread-safe. */
 public final class Mp4Indexer {
-    /** About 80 MB, or 140 hours of one-second fragments with video and audio. */
+    /** This many fragments occupy about 80 MB, and cover 140 hours of one-second fragments with video and audio. */
     private static final int MAX_CACHED_FRAGMENT_COUNT = 500_000;
 
     /** Thread-safe positional reads. */

@@ -91,7 +91,8 @@ final class KeyCursor {
                     .split(startKey.substring(directoryKey.length()))
                     .iterator()
                     .next();
-            // The listing starts after this name. Only the name itself and its prefixes can still have later keys.
+            // The listing starts after lastName. Of the earlier names, only lastName itself and its prefixes can be
+            // directories with keys after startKey.
             for (int length = 1; length <= Math.min(lastName.length(), FilePath.MAX_NAME_BYTES); length++) {
                 if (length == lastName.length() || lastName.charAt(length) < '/') {
                     addPath(directoryKey + lastName.substring(0, length));

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Map;
 
 /** Answers ListObjectsV2, and ListObjects, which rclone uses by default. */
-record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters) {
+record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
     static final ImmutableSet<String> PARAMETER_NAMES = ImmutableSet.of(
             "list-type",
             "prefix",
@@ -85,11 +85,13 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         return isVersion2() ? xml.addElement("KeyCount", keyCount) : xml;
     }
 
-    /** S3 cannot mark a size as a lower bound, so this waits for the exact one. Returns false if the file is gone. */
+    /** S3 cannot mark a size as a lower bound, so this waits for the exact one unless {@code servesPrefixes}. Returns false if the file is gone. */
     private boolean tryAddObject(XmlDocument xml, String key, FileStatus listedFile) throws IOException {
         FileStatus file;
         try {
-            file = listedFile.isLengthLowerBound() ? client.getStatus(listedFile.path()) : listedFile;
+            file = listedFile.isLengthLowerBound() && !servesPrefixes
+                    ? client.getStatus(listedFile.path())
+                    : listedFile;
         } catch (NotFoundException _) {
             return false;
         }

@@ -27,7 +27,10 @@ import java.util.TreeMap;
 import org.eclipse.jetty.http.DateGenerator;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Serves the read operations of S3, with the bucket in the path. Each acts with the access that its signature redeems. */
+/**
+ * Serves the read operations of S3, with the bucket in the path. Each request uses the delegation that the leader
+ * returns for its signature.
+ */
 public final class S3Handler {
     private static final ImmutableMap<String, String> HEADERS_BY_PARAMETER = ImmutableMap.of(
             "response-content-disposition", "Content-Disposition", "response-cache-control", "Cache-Control");
@@ -38,11 +41,14 @@ public final class S3Handler {
     private final LeaseFsClient sharedClient;
     private final RequestAdmission admission;
     private final DownloadHandler downloads;
+    private final boolean servesPrefixes;
 
-    public S3Handler(LeaseFsClient sharedClient, RequestAdmission admission, DownloadHandler downloads) {
+    public S3Handler(
+            LeaseFsClient sharedClient, RequestAdmission admission, DownloadHandler downloads, boolean servesPrefixes) {
         this.sharedClient = sharedClient;
         this.admission = admission;
         this.downloads = downloads;
+        this.servesPrefixes = servesPrefixes;
     }
 
     /** Returns whether a request has an AWS signature. Its path does not matter, so a bucket may have any name. */
@@ -128,7 +134,7 @@ public final class S3Handler {
         try {
             RedeemedAccess access = sharedClient.redeemS3Signature(signature);
             client = createClient(access);
-            // A token whose prefix lies below the bucket may not look at the bucket's directory.
+            // A token whose prefix lies below the bucket is not permitted to list the bucket's directory.
             boolean isKnownBucket =
                     exchange.isHeadRequest() && access.getBucketNamesList().contains(bucket);
             if (bucket.isEmpty()
@@ -145,7 +151,8 @@ public final class S3Handler {
             // The prefix is not a valid path, so the client refuses it before any request and the cursor finds no key.
             client = sharedClient;
         }
-        new ObjectListing(client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters)
+        new ObjectListing(
+                        client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
                 .listObjects()
                 .sendDocument(exchange);
     }
@@ -157,9 +164,9 @@ public final class S3Handler {
             throw noSuchKey;
         }
         try {
-            downloads.sendCurrentFile(exchange, client, path, input -> {
+            downloads.sendCurrentFile(exchange, client, path, servesPrefixes, input -> {
                 exchange.setHeader("Cache-Control", "private, no-cache");
-                // S3 clients require it, also for a file that may still change within this second.
+                // S3 clients require Last-Modified, also for a file that may still change within this second.
                 exchange.setHeader("Last-Modified", DateGenerator.formatDate(input.getModificationTimeMillis()));
                 HEADERS_BY_PARAMETER.forEach((name, header) -> {
                     if (parameters.containsKey(name)) {

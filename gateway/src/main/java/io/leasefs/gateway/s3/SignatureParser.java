@@ -96,7 +96,7 @@ final class SignatureParser {
                 .withKeyValueSeparator('=')
                 .join(Maps.filterKeys(new TreeMap<>(parameters), name -> name.startsWith("response-")));
         String resource = S3Names.encodePath(exchange.getPath()) + (query.isEmpty() ? "" : "?" + query);
-        // A line break would move the signed fields to other lines.
+        // The signed text has one field per line, so a value with a line break could be taken for several fields.
         long expirySeconds = Objects.requireNonNullElse(Longs.tryParse(parameters.getOrDefault("Expires", "")), 0L);
         return S3Signature.newBuilder()
                 .setIsVersion2(true)

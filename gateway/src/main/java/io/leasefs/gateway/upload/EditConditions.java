@@ -33,7 +33,8 @@ public final class EditConditions {
                 client.getUploadClient().deletePath(path, evaluateConditions(conditions, client.getStatus(path)));
                 return;
             } catch (LeaseFsException error) {
-                // The conditions may hold for the new state too.
+                // The path changed after its status was read. The HTTP conditions may hold for its new status too, so
+                // they are evaluated again.
                 if (error.getCode() != ErrorCode.PRECONDITION_FAILED) {
                     throw error;
                 }
@@ -68,7 +69,8 @@ public final class EditConditions {
                 : Validators.forFile(
                         status.inodeId(), status.length(), status.isOpen(), status.modificationTimeMillis());
         conditions.checkEdit(validators);
-        // A flush changes the tag without the leader, which therefore cannot check it.
+        // A flush changes the entity tag of an open file without involving the leader, so the leader cannot check that
+        // tag.
         if (status.isOpen() && conditions.requiresEntityTag(validators.entityTag())) {
             throw new HttpStatusException(
                     HttpStatus.CONFLICT_409,

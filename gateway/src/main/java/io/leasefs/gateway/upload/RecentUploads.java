@@ -18,7 +18,10 @@ final class RecentUploads {
 
     /** One upload. Closing it releases the manifests that wait for it. */
     record Entry(CompletableFuture<Boolean> release) implements AutoCloseable {
-        /** The wait for the leader is not limited, because it delays the manifest too. */
+        /**
+         * Starts the timeout, once the file has been created. The creation does not count, because a missing leader
+         * delays the manifest too.
+         */
         void startTimeout() {
             release.completeOnTimeout(true, MAX_SEGMENT_UPLOAD_TIME.toMillis(), TimeUnit.MILLISECONDS);
         }

@@ -108,7 +108,7 @@ public final class TusHandler {
         HttpExchange exchange = request.exchange();
         long offset = request.getPatchOffset();
         OptionalLong declaredLength = request.findNumber(UPLOAD_LENGTH);
-        TusSession session = sessions.takeSession(key, offset);
+        TusSession session = sessions.takeSession(key, offset, declaredLength.orElse(Long.MAX_VALUE));
         if (session == null) {
             UploadStatus status = sessions.fenceUpload(key);
             if (status.getOffset() != offset) {
@@ -153,7 +153,8 @@ public final class TusHandler {
         }
         long offset = writer.flushReceivedBytes();
         if (declaredLength.isPresent() && session.uploadLength().isEmpty()) {
-            // Another gateway must learn the length too, and only a resumption records it.
+            // Every gateway must be able to learn the declared length, and the leader records it only when an upload is
+            // resumed.
             writer.abortFile();
             sessions.keepSession(key, sessions.resumeSession(key, sessions.fenceUpload(key), declaredLength));
         } else {

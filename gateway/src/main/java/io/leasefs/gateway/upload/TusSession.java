@@ -5,13 +5,14 @@ import io.leasefs.http.HttpStatusException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
  * A resumable upload whose lease this gateway holds. One request at a time uses it.
  *
  * <p>A request is acknowledged up to the last flush point. The client sends the bytes after it again, and the session
- * skips those that it has, so that its container parser sees each byte once.
+ * verifies and skips the bytes that it has already received, so that its container parser sees each byte once.
  *
  * @param uploadLength the length that the cluster has recorded for the complete file
  */
@@ -21,6 +22,7 @@ record TusSession(UploadWriter writer, OptionalLong uploadLength) {
         long startOffset = writer.getFlushedLength();
         long previousLength = writer.getReceivedLength();
         var consumer = new HttpExchange.BodyConsumer() {
+            final CRC32C repeatedChecksum = new CRC32C();
             long offset = startOffset;
 
             @Override
@@ -29,6 +31,15 @@ record TusSession(UploadWriter writer, OptionalLong uploadLength) {
                     throw createLengthError(maxLength);
                 }
                 int repeatedBytes = Math.clamp(writer.getReceivedLength() - offset, 0, bytes.remaining());
+                repeatedChecksum.update(bytes.slice(bytes.position(), repeatedBytes));
+                if (repeatedBytes > 0
+                        && offset + repeatedBytes == previousLength
+                        && repeatedChecksum.getValue() != writer.getTailChecksum()) {
+                    throw new HttpStatusException(
+                            HttpStatus.CONFLICT_409,
+                            "the bytes after offset %d differ from those of the previous request, which are now discarded; repeat the request"
+                                    .formatted(startOffset));
+                }
                 offset += bytes.remaining();
                 writer.writeBytes(bytes.position(bytes.position() + repeatedBytes));
             }

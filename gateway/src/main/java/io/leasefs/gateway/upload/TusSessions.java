@@ -74,12 +74,14 @@ final class TusSessions {
                 uploadLength);
     }
 
-    /** Removes the idle session of an upload, and returns it if it can continue at {@code offset}. */
+    /** Removes the idle session of an upload, and returns it if it can continue at {@code offset} and has
+     * received at most {@code maxLength} bytes. */
     @Nullable
-    TusSession takeSession(Key key, long offset) {
+    TusSession takeSession(Key key, long offset, long maxLength) {
         TusSession session = idleSessions.asMap().remove(key);
         if (session != null
                 && (session.writer().getFlushedLength() != offset
+                        || session.writer().getReceivedLength() > maxLength
                         || session.writer().hasFailed())) {
             session.writer().abortFile();
             return null;
@@ -91,7 +93,7 @@ final class TusSessions {
         idleSessions.put(key, session);
     }
 
-    /** Fences the upload's writer, on whichever gateway, and returns a status that is suspended or complete. */
+    /** Fences the upload's writer, which may run on any gateway, and returns a status that is suspended or complete. */
     UploadStatus fenceUpload(Key key) throws IOException {
         TusSession idleSession = idleSessions.asMap().remove(key);
         if (idleSession != null) {

@@ -2,6 +2,7 @@ package io.leasefs.gateway.upload;
 
 import com.google.common.base.Ascii;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
@@ -20,9 +21,11 @@ import org.eclipse.jetty.http.HttpStatus;
  */
 public final class UploadHandler {
     private final UploadWriter.FlushSchedule flushSchedule;
+    private final RequestAdmission admission;
     private final RecentUploads recentUploads = new RecentUploads();
 
-    public UploadHandler(ScheduledExecutorService timer, Duration flushInterval) {
+    public UploadHandler(ScheduledExecutorService timer, Duration flushInterval, RequestAdmission admission) {
+        this.admission = admission;
         this.flushSchedule = new UploadWriter.FlushSchedule(timer, flushInterval);
     }
 
@@ -85,9 +88,18 @@ public final class UploadHandler {
                 flushSchedule);
     }
 
-    private static long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {
-        try {
-            writer.receiveBody(exchange, writer::writeBytes);
+    private long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {
+        boolean isLive = exchange.getContentLength() < 0;
+        try (var predictor = new KeyFramePredictor(admission::addPredictedUploads)) {
+            writer.receiveBody(exchange, bytes -> {
+                boolean isKeyFrameNear =
+                        isLive && admission.isDraining() && predictor.scanBytes(bytes, System.nanoTime());
+                writer.writeBytes(bytes);
+                if (isKeyFrameNear && admission.hasDrainTimedOut()) {
+                    exchange.resetConnection();
+                    throw new IOException("the gateway is stopping, and has ended the upload before a key frame");
+                }
+            });
             beforeClose.run();
             writer.completeFile();
             return writer.getFlushedLength();
@@ -109,7 +121,8 @@ public final class UploadHandler {
                     HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
                     "an upload must not be multipart/form-data; send the file as the request body, as 'curl -T' does");
         }
-        // A browser adds its saved Basic credentials to a POST from any site's page. For a PUT it asks first.
+        // A browser adds its saved Basic credentials to a POST from any site's page. Before a PUT it sends a preflight
+        // request.
         if (exchange.getMethod().equals("POST") && !exchange.getHeader("Origin").isEmpty()) {
             throw new HttpStatusException(HttpStatus.FORBIDDEN_403, "a POST must not have an Origin header; use PUT");
         }

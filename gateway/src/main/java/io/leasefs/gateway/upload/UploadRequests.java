@@ -5,7 +5,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Checks that the plain and the resumable uploads share. */
+/** The request validation that plain and resumable uploads have in common. */
 final class UploadRequests {
     private UploadRequests() {}
 

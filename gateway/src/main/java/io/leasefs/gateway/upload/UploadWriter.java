@@ -25,7 +25,8 @@ final class UploadWriter {
     record FlushSchedule(ScheduledExecutorService timer, Duration interval) {
         private Future<?> scheduleFlushes(Runnable flush) {
             long intervalNanos = interval.toNanos();
-            // Uploads that start together must not flush together.
+            // The first flush has a random delay, so that uploads which start at the same time do not flush at the same
+            // time.
             long firstDelayNanos = ThreadLocalRandom.current().nextLong(intervalNanos / 4, intervalNanos);
             return timer.scheduleAtFixedRate(flush, firstDelayNanos, intervalNanos, TimeUnit.NANOSECONDS);
         }
@@ -62,6 +63,11 @@ final class UploadWriter {
 
     long getFlushedLength() {
         return output.getFlushedLength();
+    }
+
+    /** Returns the CRC32C of the received bytes that {@link #flushReceivedBytes} cannot flush. */
+    long getTailChecksum() {
+        return recording == null ? 0 : recording.getTailChecksum();
     }
 
     /** Returns whether the stream is known to have failed, as it does soon after another gateway has fenced it. */
@@ -110,7 +116,9 @@ final class UploadWriter {
         }
     }
 
-    /** Keeps what {@link #flushReceivedBytes} can, and leaves the file to lease recovery. It does not complete it. */
+    /**
+     * Flushes as {@link #flushReceivedBytes} does, and leaves the file to lease recovery without completing the upload.
+     */
     void suspendFile() {
         try {
             flushReceivedBytes();
@@ -121,7 +129,10 @@ final class UploadWriter {
         }
     }
 
-    /** Like {@link #suspendFile}, for a file that is not resumable. A visible one closes without a recovery if it can. */
+    /**
+     * Like {@link #suspendFile}, for a file that is not resumable. If readers can see the file and its stream has not
+     * failed, it is closed without a lease recovery.
+     */
     void interruptFile() {
         if (recording == null) {
             suspendFile();
@@ -141,7 +152,7 @@ final class UploadWriter {
 
     private synchronized void startFlush() {
         if (recording != null) {
-            // An upload that ends before its first flush is a file rather than a feed.
+            // An upload that ends before its first flush is not registered as a feed.
             feed.joinFeed();
             recording.startFlush();
         } else if (output.getPosition() > output.getFlushedLength()) {

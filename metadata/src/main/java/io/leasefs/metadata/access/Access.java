@@ -8,13 +8,16 @@ public sealed interface Access {
     /** The token has {@code permission}, and one of its prefixes covers {@code path}. */
     record ToPath(Permission permission, String path) implements Access {}
 
-    /** The same for the current path of a file. */
+    /**
+     * The token has {@code permission}, and one of its prefixes covers the current path of the file with
+     * {@code fileId}.
+     */
     record ToFile(Permission permission, long fileId) implements Access {}
 
     /** The token's prefixes cover {@code path}, with any permission. */
     record ToPathStatus(String path) implements Access {}
 
-    /** The same for the current path of a file. */
+    /** The prefixes of the token cover the current path of the file with {@code fileId}, with any permission. */
     record ToFileStatus(long fileId) implements Access {}
 
     /** The token opened the session. */

@@ -56,7 +56,8 @@ public final class AccessFilter {
     /** Answers a request that arrived on {@code connection} exactly once, inline or later. */
     public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         if (request.hasPing()) {
-            // During an election every client pings every server, far more sockets than may stay unauthenticated.
+            // A known token authenticates the connection even on a follower: during an election every client pings
+            // every server, which exceeds the limit on unauthenticated sockets.
             if (authorizer.findToken(stateSupplier.get(), request.getToken()) != null) {
                 connection.markAuthenticated();
             }
@@ -102,7 +103,8 @@ public final class AccessFilter {
             return error.getFailure();
         }
         if (request.hasListChunks() || request.hasAllocate()) {
-            // Taken now: a revocation that is applied before the response must have a later position than the grant.
+            // The grant's log position is read before the request is served: a revocation that is applied before the
+            // response must have a later position than the grant.
             LogPosition position = stateSupplier.get().getAppliedPosition();
             requestHandler.handleRequest(
                     connection, request, response -> callback.accept(addGrant(request, response, position)));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks tokens and their {@link Access} against the applied state. */
 final class Authorizer {
-    /** Its empty hash is the owner of the root token's sessions. */
+    /** The root token has the empty hash here, which is also the recorded owner of its sessions. */
     static final TokenEntry ROOT_TOKEN = new TokenEntry(
             Permission.createRecord(
                     TokenTable.ROOT_TOKEN_NAME, ByteString.EMPTY, Set.of(Permission.ADMIN), List.of("/")),
@@ -71,7 +71,7 @@ final class Authorizer {
 
     @Nullable
     TokenEntry findToken(MetadataState state, ByteString tokenBytes) {
-        // Requests arrive in batches of one client, so this saves most hashing.
+        // Requests arrive in batches of one client, so caching the last token's hash avoids most hash computations.
         byte[] token = tokenBytes.toByteArray();
         if (!MessageDigest.isEqual(token, lastToken)) {
             lastToken = token;

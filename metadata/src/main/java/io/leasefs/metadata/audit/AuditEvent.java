@@ -90,7 +90,7 @@ public record AuditEvent(
                 }
                 json.writeEndArray();
             }
-            // Auditor puts the token's name in the place of a revoked hash.
+            // For a revocation, Auditor has replaced the token's hash by its name.
             case ByteString tokenName -> json.writeString(tokenName.toStringUtf8());
             case EnumValueDescriptor constant -> json.writeString(Ascii.toLowerCase(constant.getName()));
             case String text -> json.writeString(Token.redactTokens(text));

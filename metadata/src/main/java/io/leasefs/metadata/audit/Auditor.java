@@ -22,7 +22,9 @@ import java.util.function.LongSupplier;
  * and refusals are not in the replicated log with their token, and the member that answers them records them.
  */
 public final class Auditor {
-    /** Above two paths of the greatest length. A refused request is not validated, and may be far larger. */
+    /**
+     * This limit exceeds two paths of the maximum length. A refused request is not validated, and may be far larger.
+     */
     private static final int MAX_REFUSED_REQUEST_BYTES = 16 << 10;
 
     private final AuditLog auditLog;

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the audit log on a thread of its own, so that no edit waits for it. Administrative events have their own
- * files, which no other token's operations can push out.
+ * files, so that the events of other tokens cannot cause their rotation.
  */
 public final class FileAuditLog implements AuditLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(FileAuditLog.class);

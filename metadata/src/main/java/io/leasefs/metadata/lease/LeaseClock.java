@@ -6,7 +6,8 @@ import io.leasefs.protocol.runtime.PauseTolerantClock;
 
 /**
  * The time by which leases expire and chunk servers die, for one term. It advances only when a quorum has just
- * confirmed the leader, and by a capped step, so that a pause or a partition of the leader expires nobody.
+ * confirmed the leader, and by a capped step, so that a pause or a partition of the leader expires no session and no
+ * chunk server.
  */
 public final class LeaseClock {
     private static final long TICK_INTERVAL_NANOS = 100_000_000;

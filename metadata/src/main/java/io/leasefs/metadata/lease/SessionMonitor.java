@@ -10,11 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the sessions that stay silent for a lease timeout of lease clock time. Renewals are not logged, so each
- * term starts by giving every session a full period. Expiry only decides when to fence; no promise depends on it.
+ * Ends the sessions that stay silent for a lease timeout of lease clock time. Renewals are not logged, so each term
+ * starts by giving every session a full period. Expiry only decides when to fence; no promise depends on it.
  *
- * <p>After an outage all clients reconnect at once, which can take longer than a period. Nobody expires until half a
- * period has passed in which no session returned.
+ * <p>After an outage all clients reconnect at once, which can take longer than a period. No session expires until half
+ * a lease timeout has passed in which no session reconnected.
  */
 public final class SessionMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(SessionMonitor.class);

@@ -11,8 +11,9 @@ import java.util.List;
 
 /**
  * Admits the expired files of one edit to the trash. Retention never evicts, so that a mistaken policy can be undone in
- * full. A policy may fill as many entries as stay free. Beyond that, each directory below it still has an equal share of
- * that number, so a busy one does not delay the others.
+ * full. The expired files of one policy may occupy as many trash entries as remain free. Beyond that limit, each
+ * directory below the policy's directory may still use an equal share of that number, so a busy directory does not
+ * delay the expiry in the others.
  */
 final class ExpiryBudget implements AutoCloseable {
     private final Namespace namespace;

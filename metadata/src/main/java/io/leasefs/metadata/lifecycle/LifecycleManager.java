@@ -117,7 +117,7 @@ public final class LifecycleManager {
         boolean isClockLogDue = clock.getMillis() - namespace.getExpiryClockMillis() > CLOCK_LOG_INTERVAL_MILLIS
                 && (hasPolicies() || !namespace.getTrash().getEntries().isEmpty());
         if (!entryIds.isEmpty() || isClockLogDue) {
-            // A full batch is followed at once, so that purges keep up with deletes.
+            // After a full batch the next one starts at once, so that purges keep up with deletes.
             proposeEdit(
                     Edit.newBuilder().setPurgeTrashEntries(InodeIds.newBuilder().addAllIds(entryIds)),
                     entryIds.size() == TrashEditor.MAX_PURGES_PER_EDIT ? this::purgeEntries : () -> {});

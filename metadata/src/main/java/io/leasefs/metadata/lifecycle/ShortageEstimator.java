@@ -5,7 +5,10 @@ import io.leasefs.protocol.Protocols;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides how much space the trash must give up, early enough for it to return before recordings need it. */
+/**
+ * Decides how many bytes to purge from the trash, early enough that chunk servers free them before recordings need the
+ * space.
+ */
 final class ShortageEstimator {
     private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
     private static final double MIN_HEADROOM_FRACTION = 0.01;
@@ -39,13 +42,14 @@ final class ShortageEstimator {
         if (space.availableBytes() >= headroomBytes && space.writableServerCount() >= Protocols.REPLICA_COUNT) {
             return 0;
         }
-        // Space returns late, so a round that purged the whole deficit would be repeated needlessly.
+        // Chunk servers report freed space with a delay. If a round purged the whole deficit, the next round would see
+        // the same deficit and purge it again.
         return (long) (Math.max(minHeadroomBytes, Math.min(headroomBytes, consumedBytesPerMilli * HEADROOM_MILLIS / 3))
                 / Protocols.REPLICA_COUNT);
     }
 
     private void updateConsumptionRate(ClusterSpace space, long clockMillis) {
-        // The space of a lost server or disk is not consumption.
+        // The space that disappears with a lost server or disk does not count toward the rate of consumption.
         if (previousSpace != null && space.capacityBytes() >= previousSpace.capacityBytes()) {
             double elapsedMillis = (double) (clockMillis - previousClockMillis);
             consumedBytesPerMilli = Math.max(

@@ -115,7 +115,7 @@ final class TrashPurger {
         return entries.stream().map(TrashEntry::id).toList();
     }
 
-    /** An entry of unknown size may be enough. */
+    /** An entry whose size is not measured yet may cover the whole deficit. */
     private void reduceShortage(TrashEntry entry) {
         shortageBytes = entry.size().getIsLowerBound()
                 ? 0

@@ -59,7 +59,8 @@ public final class DomainMaintenance {
         if (!server.isInMaintenance()) {
             return 0;
         }
-        // If no other pipeline is possible, the writers are better off where they are.
+        // If no other pipeline is possible, the servers keep their write streams, because the writers could not
+        // continue elsewhere.
         boolean isDue = server.getUsage().getDecommissionId() == maintenance.getId()
                 || (scope.getNanos() >= drainNanosByStorageId.get(server.getStorageId())
                         && scope.directory().getPlacer().canPlacePipeline());

@@ -32,7 +32,10 @@ public final class ServerMonitor {
     private static final int HOLD_MIN_SERVER_COUNT = 3;
     private static final int HOLD_MIN_PERCENT = 20;
 
-    /** The longest time after which a server counts as absent, and for which a hold outlasts its cause. */
+    /**
+     * The longest time after which a server counts as absent, and for which a partition hold continues after the
+     * servers have returned.
+     */
     private static final long MAX_ABSENCE_THRESHOLD_NANOS = 5_000_000_000L;
 
     /** A check visits every server and delays edits meanwhile, so a large cluster is checked less often. */

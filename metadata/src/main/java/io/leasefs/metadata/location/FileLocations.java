@@ -32,7 +32,8 @@ public final class FileLocations {
     /** Null for a deleted file. */
     private @Nullable SealedExtents extents;
 
-    // Copies from extents, which save a report two cache misses per replica. The version is 0 if the chunks differ.
+    // These fields duplicate values of the extents, which saves two cache misses per reported replica. The version is 0
+    // if the chunks differ.
     private int sealedCount;
     private long uniformVersion;
 
@@ -99,6 +100,20 @@ public final class FileLocations {
     }
 
     /**
+     * Records {@code slot} if the chunk has a free field and lacks it, and returns whether it did. The caller knows that
+     * the server has no other slot, which saves the lookups of {@link #addReplica}.
+     */
+    boolean tryAppendSlot(int chunkIndex, int slot) {
+        long word = chunkIndex < words.length ? words[chunkIndex] : OVERFLOW_FLAG;
+        if (word >>> (2 * SLOT_BITS) != 0 || unpackSlot(word, 0) == slot || unpackSlot(word, SLOT_BITS) == slot) {
+            return false;
+        }
+        words[chunkIndex] = (word << SLOT_BITS) | slot;
+        replicaCount++;
+        return true;
+    }
+
+    /**
      * Records a replica, in place of an earlier slot of the same server.
      *
      * @param slotOwners the storage id of each slot, and 0 for {@link SlotTable#NO_SLOT}
@@ -155,7 +170,7 @@ public final class FileLocations {
         return sum;
     }
 
-    long getWord(int chunkIndex) {
+    private long getWord(int chunkIndex) {
         return chunkIndex < words.length ? words[chunkIndex] : 0;
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * pages fits in the processor's cache, where a map of the files would not. An empty page is dropped.
  */
 final class LocationShard {
-    static final int PAGE_SHIFT = 6;
+    private static final int PAGE_SHIFT = 6;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final @Nullable FileLocations[] EMPTY_PAGE = new FileLocations[PAGE_SIZE];
 
@@ -26,13 +26,19 @@ final class LocationShard {
     }
 
     /** Returns the page of {@code fileId}, which the caller must not change. */
-    @Nullable
-    FileLocations[] findPage(long fileId) {
+    private @Nullable FileLocations[] findPage(long fileId) {
         return pages.getOrDefault(fileId >>> PAGE_SHIFT, EMPTY_PAGE);
     }
 
-    static @Nullable FileLocations findFile(@Nullable FileLocations[] page, long fileId) {
+    private static @Nullable FileLocations findFile(@Nullable FileLocations[] page, long fileId) {
         return page[getIndex(fileId)];
+    }
+
+    /** Fills {@code files} with those from {@code firstFileId} on. Both are aligned to pages. */
+    void copyFiles(long firstFileId, @Nullable FileLocations[] files) {
+        for (int index = 0; index < files.length; index += PAGE_SIZE) {
+            System.arraycopy(findPage(firstFileId + index), 0, files, index, PAGE_SIZE);
+        }
     }
 
     FileLocations getOrCreateFile(long fileId) {

@@ -3,6 +3,7 @@ package io.leasefs.metadata.location;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.SealedSlice;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,15 @@ public final class SliceCursor {
         this.reader = new SliceReader(buffer, length);
         this.slot = slot;
         this.isEmpty = !reader.readReplica();
+    }
+
+    void addUnmatchedReplica(long fileId, int chunkIndex, long version) {
+        unmatchedReplicas.add(ReplicaReport.newBuilder()
+                .setFileId(fileId)
+                .setChunkIndex(chunkIndex)
+                .setState(ReplicaState.SEALED)
+                .setVersion(version)
+                .build());
     }
 
     public SealedSlice copySlice() {

@@ -4,38 +4,54 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the slices of several servers in a {@link LocationTable}, in one pass in file id order.
  *
  * <p>One server's replicas lie several memory pages apart in the table, so a slice by itself costs a TLB miss and two
- * cache misses per replica. The replicas of each shard run are therefore partitioned by the table's pages first. A
- * page fits in the first-level cache, and is loaded once for all slices.
+ * cache misses per replica. The files of a shard run fit in the second-level cache, and are loaded once for all slices.
  */
 final class SliceMerger {
-    /** Bounds the buckets, and the time for which a shard's monitor is held. */
+    /** Bounds the time for which a shard's monitor is held. */
     private static final int MAX_REPLICAS_PER_SLICE_AND_STEP = 256;
 
-    private static final int PAGES_PER_RUN = 1 << (LocationTable.SHARD_RUN_SHIFT - LocationShard.PAGE_SHIFT);
+    /** With fewer slices, most cache lines of a run are not needed. */
+    private static final int MIN_SLICES_FOR_PREFETCH = 16;
+
+    private static final int MAX_PREFETCHED_CHUNKS_PER_FILE = 128;
+    private static final int RUN_SIZE = 1 << LocationTable.SHARD_RUN_SHIFT;
     private static final long NO_RUN = Long.MAX_VALUE;
 
     private final LocationTable table;
     private final SliceCursor[] slices;
-    private final int[] slots;
 
     /** The shard run of each slice's current replica, or {@link #NO_RUN} for a finished slice. */
     private final long[] runNumbers;
 
-    private final PageBucket[] buckets = new PageBucket[PAGES_PER_RUN];
+    private final @Nullable FileLocations[] filesOfRun = new FileLocations[RUN_SIZE];
+    private final long[] fileIds = new long[MAX_REPLICAS_PER_SLICE_AND_STEP];
+    private final int[] chunkIndexes = new int[MAX_REPLICAS_PER_SLICE_AND_STEP];
+
+    /** Whether no other slot belongs to the server of each slice, which is so for all servers after a start. */
+    private final boolean[] hasOnlySlot;
+
+    /** Never read. The store keeps the compiler from removing the loads that fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long loadSink;
 
     private SliceMerger(LocationTable table, SliceCursor[] slices) {
         this.table = table;
         this.slices = slices;
-        slots = Arrays.stream(slices).mapToInt(slice -> slice.slot).toArray();
         runNumbers = Arrays.stream(slices)
                 .mapToLong(slice -> getRunNumber(slice.reader))
                 .toArray();
-        Arrays.setAll(buckets, _ -> new PageBucket());
+        hasOnlySlot = new boolean[slices.length];
+        // A later slot of a server records no replica before this slice is applied.
+        long[] slotOwners = table.getSlotOwners();
+        for (int index = 0; index < slices.length; index++) {
+            hasOnlySlot[index] = countOccurrences(slotOwners, slotOwners[slices[index].slot]) == 1;
+        }
     }
 
     /** Records the replicas of each slice, up to its first malformed one. */
@@ -44,52 +60,79 @@ final class SliceMerger {
                 table, slices.stream().filter(slice -> !slice.isEmpty).toArray(SliceCursor[]::new));
         long runNumber = 0;
         while (runNumber != NO_RUN) {
-            long nextRunNumber = merger.fillBuckets(runNumber);
-            merger.recordBuckets(runNumber << LocationTable.SHARD_RUN_SHIFT);
-            runNumber = nextRunNumber;
+            runNumber = merger.recordRun(runNumber);
         }
     }
 
-    /** Returns the lowest run with replicas that are not in the buckets yet. */
-    private long fillBuckets(long runNumber) {
+    /** Takes one step in each slice that is at {@code runNumber}. Returns the lowest run with unrecorded replicas. */
+    private long recordRun(long runNumber) {
+        long firstFileId = runNumber << LocationTable.SHARD_RUN_SHIFT;
+        LocationShard shard = table.getShard(firstFileId);
         long nextRunNumber = NO_RUN;
-        for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
-            if (runNumbers[sliceIndex] == runNumber) {
-                runNumbers[sliceIndex] = slices[sliceIndex].isAborted() ? NO_RUN : decodeRun(sliceIndex, runNumber);
+        synchronized (shard) {
+            shard.copyFiles(firstFileId, filesOfRun);
+            if (countOccurrences(runNumbers, runNumber) >= MIN_SLICES_FOR_PREFETCH) {
+                // The first pass loads the array headers, on which the loop bounds of the second depend.
+                prefetchRun(1);
+                prefetchRun(MAX_PREFETCHED_CHUNKS_PER_FILE);
             }
-            nextRunNumber = Math.min(nextRunNumber, runNumbers[sliceIndex]);
+            for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
+                if (runNumbers[sliceIndex] == runNumber) {
+                    runNumbers[sliceIndex] =
+                            slices[sliceIndex].isAborted() ? NO_RUN : recordStep(sliceIndex, runNumber);
+                }
+                nextRunNumber = Math.min(nextRunNumber, runNumbers[sliceIndex]);
+            }
         }
         return nextRunNumber;
     }
 
-    /** Moves a slice's current replica and following ones of its run to the buckets. Returns the run of the next one. */
-    private long decodeRun(int sliceIndex, long runNumber) {
+    /** Records a slice's current replica and following ones of its run. Returns the run of the next one. */
+    private long recordStep(int sliceIndex, long runNumber) {
         SliceReader reader = slices[sliceIndex].reader;
-        long digest = 0;
-        int replicaCount = 0;
+        int recordedCount = 0;
         long nextRunNumber;
         do {
-            long fileId = reader.getFileId();
-            digest ^= ChunkId.computeDigest(fileId, reader.getChunkIndex());
-            buckets[(int) (fileId >>> LocationShard.PAGE_SHIFT) & (PAGES_PER_RUN - 1)].addReplica(
-                    sliceIndex, fileId, reader.getChunkIndex(), reader.getVersion());
+            int replicaCount = reader.copyReplicas(reader.getFileId() | (RUN_SIZE - 1), fileIds, chunkIndexes);
+            recordReplicas(slices[sliceIndex], hasOnlySlot[sliceIndex], replicaCount, reader.getVersion());
+            recordedCount += replicaCount;
             nextRunNumber = reader.readReplica() ? getRunNumber(reader) : NO_RUN;
-        } while (nextRunNumber == runNumber && ++replicaCount < MAX_REPLICAS_PER_SLICE_AND_STEP);
-        slices[sliceIndex].digestChange ^= digest;
+        } while (nextRunNumber == runNumber && recordedCount < MAX_REPLICAS_PER_SLICE_AND_STEP);
         return nextRunNumber;
     }
 
-    private void recordBuckets(long firstFileId) {
-        LocationShard shard = table.getShard(firstFileId);
-        for (int pageIndex = 0; pageIndex < PAGES_PER_RUN; pageIndex++) {
-            if (!buckets[pageIndex].isEmpty()) {
-                long fileId = firstFileId + ((long) pageIndex << LocationShard.PAGE_SHIFT);
-                synchronized (shard) {
-                    buckets[pageIndex].recordReplicas(
-                            shard.findPage(fileId), fileId, slices, slots, table.getSlotOwners());
-                }
+    /** The loop is short and its iterations are independent, so that their cache misses overlap. */
+    private void recordReplicas(SliceCursor slice, boolean isOnlySlot, int replicaCount, long version) {
+        int slot = slice.slot;
+        long digest = 0;
+        for (int index = 0; index < replicaCount; index++) {
+            long fileId = fileIds[index];
+            int chunkIndex = chunkIndexes[index];
+            FileLocations locations = filesOfRun[(int) fileId & (RUN_SIZE - 1)];
+            if (locations == null || !locations.matchesReplica(chunkIndex, version)) {
+                slice.addUnmatchedReplica(fileId, chunkIndex, version);
+            } else if ((isOnlySlot && locations.tryAppendSlot(chunkIndex, slot))
+                    || locations.addReplica(chunkIndex, slot, table.getSlotOwners())) {
+                digest ^= ChunkId.computeDigest(fileId, chunkIndex);
             }
         }
+        slice.digestChange ^= digest;
+    }
+
+    private void prefetchRun(int chunkLimit) {
+        long loadedWords = 0;
+        for (FileLocations locations : filesOfRun) {
+            loadedWords += locations == null ? 0 : locations.prefetchWords(chunkLimit);
+        }
+        loadSink = loadedWords;
+    }
+
+    private static int countOccurrences(long[] values, long expectedValue) {
+        int count = 0;
+        for (long value : values) {
+            count += value == expectedValue ? 1 : 0;
+        }
+        return count;
     }
 
     private static long getRunNumber(SliceReader reader) {

@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects slices into batches, each of which one worker merges. Merging pays only for slices that cover the same
+ * Collects slices into batches, each of which one worker merges. Merging saves time only for slices that cover the same
  * files, so a group of slices is sorted by file id before it is divided.
  */
 public final class SliceQueue {

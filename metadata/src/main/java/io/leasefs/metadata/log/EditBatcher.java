@@ -137,7 +137,7 @@ public final class EditBatcher {
         }
     }
 
-    /** Stays true once it is, so that a queued edit which needs the current format gets it. */
+    /** Never changes back to false, so that a queued edit which needs the current format is logged in it. */
     private boolean canWriteCurrentFormat() {
         writesCurrentFormat =
                 writesCurrentFormat || isStateFormatCurrent.getAsBoolean() || editLog.areAllMembersUpgraded();

@@ -24,7 +24,7 @@ public final class ChunkServerTable {
     private final Map<String, ChunkServerRecord> serversByName = new HashMap<>();
     private final StateListener listener;
 
-    /** That of the records that have one, or null if it must be looked up again. */
+    /** The maintenance of those server records that have one, cached. Null if it must be looked up again. */
     private @Nullable Maintenance maintenance;
 
     ChunkServerTable(StateListener listener) {

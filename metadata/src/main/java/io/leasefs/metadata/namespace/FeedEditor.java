@@ -5,6 +5,7 @@ import static io.leasefs.protocol.wire.ErrorCode.LEASE_HELD;
 import static io.leasefs.protocol.wire.ErrorCode.LEASE_LOST;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -15,6 +16,7 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
 import io.leasefs.protocol.wire.FeedResult;
+import io.leasefs.protocol.wire.Handover;
 import io.leasefs.protocol.wire.LeaseGrant;
 import io.leasefs.protocol.wire.RecoveredFile;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the edits of feeds, and keeps each feed in step with the leases of its files. See {@code feed.proto}. */
 final class FeedEditor implements StateListener {
     private static final int MAX_RECOVERED_FILE_COUNT = 8;
+    private static final int MAX_SAMPLE_BYTES = 2048;
     private static final long NO_RECORDER_ID = 0;
 
     private final FeedTable feeds;
@@ -72,8 +75,11 @@ final class FeedEditor implements StateListener {
                 throw LeaseFsException.create(INVALID_ARGUMENT, "the edit has no known operation");
         }
         FeedRecord feed = getFeed(name);
-        return FeedResult.newBuilder()
-                .addAllOpenFileIds(feed.getOpenFileIdsList())
+        FeedResult.Builder result = FeedResult.newBuilder();
+        if (feed.hasHandover()) {
+            result.setHandover(feed.getHandover());
+        }
+        return result.addAllOpenFileIds(feed.getOpenFileIdsList())
                 .addAllRecoveredFiles(feed.getRecoveredFilesList())
                 .build();
     }
@@ -160,6 +166,10 @@ final class FeedEditor implements StateListener {
         if (claim.getRecorderId() == NO_RECORDER_ID || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "a claim needs a known mode and a nonzero recorder_id");
         }
+        if (claim.getMode() == ClaimFeed.Mode.HAND_OVER) {
+            addKeyFrameSample(getFeed(name), claim);
+            return;
+        }
         if (feeds.findFeed(name) == null) {
             feeds.reserveCapacity(name, timeMillis);
         } else if (getFeed(name).getRecorderId() != claim.getRecorderId()) {
@@ -175,10 +185,41 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
             feed.setChangeTimeMillis(timeMillis);
         }
+        if (claim.getMode() != ClaimFeed.Mode.RESUME) {
+            feed.clearHandover();
+            if (claim.getMode() == ClaimFeed.Mode.TAKE_OVER
+                    && feed.getRecorderId() != NO_RECORDER_ID
+                    && feed.getRecorderId() != claim.getRecorderId()) {
+                feed.getHandoverBuilder().setPredecessorId(feed.getRecorderId());
+            }
+        }
         feeds.putFeed(feed.setRecorderId(claim.getRecorderId())
                 .setIsSeries(claim.getIsSeries())
                 .setDeletesEmptyFiles(true)
                 .build());
+    }
+
+    private void addKeyFrameSample(FeedRecord feed, ClaimFeed claim) throws LeaseFsException {
+        ByteString sample = claim.getKeyFrameSample();
+        if (sample.size() > MAX_SAMPLE_BYTES) {
+            throw LeaseFsException.create(
+                    INVALID_ARGUMENT,
+                    "key_frame_sample has %d bytes, and the limit is %d",
+                    sample.size(),
+                    MAX_SAMPLE_BYTES);
+        }
+        if (!feed.hasHandover()) {
+            return;
+        }
+        Handover.Builder handover = feed.getHandover().toBuilder();
+        if (claim.getRecorderId() == feed.getRecorderId()
+                && sample.size() >= handover.getSuccessorStart().size()) {
+            handover.setSuccessorStart(sample);
+        } else if (claim.getRecorderId() == handover.getPredecessorId()
+                && sample.size() >= handover.getPredecessorEnd().size()) {
+            handover.setPredecessorEnd(sample);
+        }
+        feeds.putFeed(feed.toBuilder().setHandover(handover).build());
     }
 
     private void joinFeed(String name, long sessionId, long fileId) throws LeaseFsException {
@@ -211,6 +252,7 @@ final class FeedEditor implements StateListener {
                 .setIsSeries(feed.getIsSeries() || isSuccessor)
                 .setChangeTimeMillis(timeMillis)
                 .clearRecorderId()
+                .clearHandover()
                 .clearDeletesEmptyFiles()
                 .clearInterruptedFileId()
                 .build());

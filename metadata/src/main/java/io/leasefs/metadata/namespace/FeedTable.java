@@ -21,7 +21,7 @@ public final class FeedTable {
     private static final int OVERHEAD_BYTES_PER_FEED = 256;
     private static final int MAX_OPEN_FILES_PER_FEED = 64;
 
-    /** A file that starts this soon after a normal end makes a feed a series. */
+    /** If a feed's next file starts within this time after a normal end, the feed counts as a series of files. */
     static final long MAX_SERIES_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
 
     private static final long STOPPED_FEED_LIFETIME_MILLIS = Duration.ofDays(30).toMillis();

@@ -154,7 +154,9 @@ public final class MetadataState {
         return appliedIndex;
     }
 
-    /** Returns whether an entry of {@link LogFormat#CURRENT_VERSION} was applied, whose rules then hold for good. */
+    /**
+     * Returns whether an entry of {@link LogFormat#CURRENT_VERSION} was applied, whose rules then apply permanently.
+     */
     public boolean isLogFormatCurrent() {
         return isLogFormatCurrent;
     }

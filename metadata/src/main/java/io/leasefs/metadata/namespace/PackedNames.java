@@ -42,7 +42,7 @@ class PackedNames {
         int lowIndex = startIndex;
         long[] values = abbreviations;
         if (nameCount > startIndex && abbreviation > values[nameCount - 1]) {
-            // Recordings are mostly created, and so loaded, in ascending order.
+            // Recordings are mostly created, and therefore loaded, in ascending name order.
             return -nameCount - 1;
         }
         for (int index = startIndex, endIndex = nameCount; index < endIndex; index++) {

@@ -52,7 +52,7 @@ public final class RetentionGuard {
             throws LeaseFsException {
         PathState target = inspectPath(targetPath);
         if (source.inode() == null || (target.inode() != null && !overwrite)) {
-            // The edit fails by itself, and Hadoop's rename depends on that failure.
+            // The edit is not refused here: it fails with its own error, on which Hadoop's rename depends.
             return;
         }
         checkNoPolicy(source.inode(), sourcePath);

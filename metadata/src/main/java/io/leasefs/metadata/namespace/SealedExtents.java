@@ -20,6 +20,9 @@ import java.util.Arrays;
 public final class SealedExtents {
     static final SealedExtents EMPTY = new SealedExtents(IntArrays.EMPTY_ARRAY, IntArrays.EMPTY_ARRAY, 0, new long[0]);
 
+    /** The {@code versionRuns} of most files, which share this array after a load. */
+    private static final long[] FIRST_EPOCH_RUNS = {0, 1};
+
     /** The low 32 bits of each end offset. */
     private final int[] endOffsets;
 
@@ -152,20 +155,20 @@ public final class SealedExtents {
 
     static SealedExtents decodeFrom(FileRecord record) {
         checkArgument(record.getVersionRunsCount() % 2 == 0, "version_runs has an odd length");
-        byte[] lengths = record.getExtentLengths().toByteArray();
+        ByteBuffer lengths = record.getExtentLengths().asReadOnlyByteBuffer();
         checkArgument(
-                lengths.length % Integer.BYTES == 0,
+                lengths.remaining() % Integer.BYTES == 0,
                 "extent_lengths has %s bytes, expected a multiple of 4",
-                lengths.length);
-        if (lengths.length == 0) {
+                lengths.remaining());
+        if (!lengths.hasRemaining()) {
             return EMPTY;
         }
-        int[] offsets = new int[lengths.length / Integer.BYTES];
+        int[] offsets = new int[lengths.remaining() / Integer.BYTES];
+        lengths.asIntBuffer().get(offsets);
         var carries = new IntArrayList();
-        ByteBuffer lengthBuffer = ByteBuffer.wrap(lengths);
         long endOffset = 0;
         for (int chunkIndex = 0; chunkIndex < offsets.length; chunkIndex++) {
-            endOffset += Integer.toUnsignedLong(lengthBuffer.getInt(chunkIndex * Integer.BYTES));
+            endOffset += Integer.toUnsignedLong(offsets[chunkIndex]);
             offsets[chunkIndex] = (int) endOffset;
             if (endOffset >>> Integer.SIZE > carries.size()) {
                 carries.add(chunkIndex);
@@ -173,7 +176,11 @@ public final class SealedExtents {
         }
         long[] runs = new long[record.getVersionRunsCount()];
         Arrays.setAll(runs, record::getVersionRuns);
-        return new SealedExtents(offsets, trimCarries(carries.elements(), endOffset), offsets.length, runs);
+        return new SealedExtents(
+                offsets,
+                trimCarries(carries.elements(), endOffset),
+                offsets.length,
+                Arrays.equals(runs, FIRST_EPOCH_RUNS) ? FIRST_EPOCH_RUNS : runs);
     }
 
     private static int[] trimCarries(int[] carries, long length) {

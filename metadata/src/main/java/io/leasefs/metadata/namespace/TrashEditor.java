@@ -52,7 +52,8 @@ public final class TrashEditor {
                 namespace.getExpiryClockMillis(),
                 cause,
                 measurement.getSize()));
-        // The open files of a large tree are found from below, at a cost that does not depend on the tree's size.
+        // The open files of a large tree are found by following the parent ids of all open files, at a cost that does
+        // not depend on the tree's size.
         for (long fileId : measurement.isFinished() ? measurement.getOpenFileIds() : openFiles.listAllFileIds()) {
             if (namespace.findLiveFile(fileId) == null) {
                 fileEditor.revokeLease(fileId);

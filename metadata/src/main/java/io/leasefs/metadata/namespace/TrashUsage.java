@@ -1,10 +1,10 @@
 package io.leasefs.metadata.namespace;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
+import com.google.common.base.Strings;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -12,21 +12,18 @@ import java.util.function.ToLongFunction;
 
 /**
  * Sums a weight of trash entries by original directory and by its ancestors, so that the directory that fills the
- * trash is the one that loses entries. An update costs O(log n) for each of at most {@link #MAX_DEPTH} levels.
+ * trash is the one that loses entries. A chain of directories with one child each is a single node, so an entry costs at
+ * most three nodes at any depth. An update costs O(log n) for each ancestor that has several children.
  */
 public final class TrashUsage {
-    /** Bounds the memory per entry. A deeper directory counts as its ancestor at this depth. */
-    private static final int MAX_DEPTH = 6;
-
     /** The name of the child that holds a directory's own entries. No path component is empty. */
     private static final String OWN_ENTRIES = "";
 
-    private static final Splitter PATH_SPLITTER = Splitter.on('/').omitEmptyStrings();
     private static final Comparator<Node> WEIGHT_ORDER =
             Comparator.<Node>comparingLong(node -> node.weight).thenComparing(node -> node.name);
 
     private final ToLongFunction<TrashEntry> weigher;
-    private final Node root = new Node("/");
+    private final Node root = new Node("/", 1);
 
     /** An entry of weight 0 is left out. */
     TrashUsage(ToLongFunction<TrashEntry> weigher) {
@@ -38,28 +35,32 @@ public final class TrashUsage {
     }
 
     /**
-     * Returns whether a directory on the way from {@code treePath} down to {@code entry} weighs less than its share. That
-     * of {@code treePath} is {@code treeShare}, and a directory's share is divided equally among its children.
+     * Returns whether a directory on the way from {@code treePath} down to {@code entry} weighs less than its share.
+     * The share of {@code treePath} is {@code treeShare}, and a directory's share is divided equally among its
+     * children.
      */
     public boolean isBelowShare(TrashEntry entry, String treePath, long treeShare) {
-        int treeDepth = Iterables.size(splitPath(treePath));
+        String directory = getDirectory(entry);
+        int treeLength = treePath.endsWith("/") ? treePath.length() : treePath.length() + 1;
         double share = (double) treeShare;
-        int depth = 0;
-        Node node = root;
-        for (String name : listNames(entry)) {
-            Node child = node.childrenByName.get(name);
-            if (depth++ >= treeDepth) {
+        for (Node node = root; ; ) {
+            int commonLength = node.findCommonLength(directory);
+            boolean hasDiverged = commonLength < node.pathLength;
+            Node child = hasDiverged ? null : node.childrenByName.get(node.getChildName(directory));
+            if (commonLength >= treeLength) {
                 if (node.weight < share) {
                     return true;
                 }
-                share /= node.childrenByName.size() + (child == null ? 1 : 0);
+                share /= (hasDiverged ? 1 : node.childrenByName.size()) + (child == null ? 1 : 0);
             }
             if (child == null) {
                 return share >= 1;
             }
+            if (child.name.equals(OWN_ENTRIES)) {
+                return child.weight < share;
+            }
             node = child;
         }
-        return node.weight < share;
     }
 
     /** Descends to the heaviest child at each level, and returns the id of the oldest entry there, or 0 without one. */
@@ -85,48 +86,95 @@ public final class TrashUsage {
         if (delta == 0) {
             return;
         }
+        String directory = getDirectory(entry);
+        // A node's weight is its key in the parent, so the nodes on the way are detached while it changes.
+        Deque<Node> ancestors = new ArrayDeque<>();
         Node node = root;
-        root.weight += delta;
-        for (String name : listNames(entry)) {
-            node = node.updateChild(name, delta);
+        for (boolean isLeaf = false; !isLeaf; ) {
+            ancestors.push(node);
+            isLeaf = node.pathLength == directory.length();
+            node = node.detachChild(directory);
         }
         if (delta > 0) {
             node.entryIds.add(entry.id());
         } else {
             node.entryIds.remove(entry.id());
         }
+        node.weight += delta;
+        for (Node parent : ancestors) {
+            parent.weight += delta;
+            parent.attachChild(node);
+            node = parent;
+        }
     }
 
-    private static Iterable<String> listNames(TrashEntry entry) {
-        return Iterables.concat(
-                splitPath(entry.name().substring(0, entry.name().lastIndexOf('/') + 1)), List.of(OWN_ENTRIES));
+    private static String getDirectory(TrashEntry entry) {
+        return entry.name().substring(0, entry.name().lastIndexOf('/') + 1);
     }
 
-    private static Iterable<String> splitPath(String directoryPath) {
-        return Iterables.limit(PATH_SPLITTER.split(directoryPath), MAX_DEPTH);
-    }
-
+    /** The directory {@code path.substring(0, pathLength)}, which ends with a slash, or the own entries of that directory. */
     private static final class Node {
-        final String name;
+        final String path;
+        final int pathLength;
         final Map<String, Node> childrenByName = new TreeMap<>();
         final TreeSet<Node> childrenByWeight = new TreeSet<>(WEIGHT_ORDER);
         final LongAVLTreeSet entryIds = new LongAVLTreeSet();
+
+        /** The first path component below the parent. */
+        String name = OWN_ENTRIES;
+
         long weight;
 
-        Node(String name) {
-            this.name = name;
+        Node(String path, int pathLength) {
+            this.path = path;
+            this.pathLength = pathLength;
         }
 
-        Node updateChild(String childName, long delta) {
-            Node child = childrenByName.computeIfAbsent(childName, Node::new);
-            childrenByWeight.remove(child);
-            child.weight += delta;
-            if (child.weight == 0) {
-                childrenByName.remove(childName);
-            } else {
-                childrenByWeight.add(child);
+        /** Returns the path length of the deepest directory that contains both this one and {@code directory}. */
+        int findCommonLength(String directory) {
+            if (path.regionMatches(0, directory, 0, pathLength)) {
+                return pathLength;
             }
-            return child;
+            return Strings.commonPrefix(path, directory).lastIndexOf('/') + 1;
+        }
+
+        /** {@code directory} must be this one or a descendant. */
+        String getChildName(String directory) {
+            return directory.length() == pathLength
+                    ? OWN_ENTRIES
+                    : directory.substring(pathLength, directory.indexOf('/', pathLength));
+        }
+
+        /**
+         * Removes or creates the child on the way to the own entries of {@code directory}. It splits a chain of
+         * directories that diverges from the path to {@code directory}.
+         */
+        Node detachChild(String directory) {
+            Node child = childrenByName.remove(getChildName(directory));
+            if (child == null) {
+                return new Node(directory, directory.length());
+            }
+            childrenByWeight.remove(child);
+            int commonLength = child.findCommonLength(directory);
+            if (commonLength == child.pathLength) {
+                return child;
+            }
+            var branch = new Node(directory, commonLength);
+            branch.weight = child.weight;
+            branch.attachChild(child);
+            return branch;
+        }
+
+        /** Drops a child without weight, and skips one that only leads to a single subdirectory. */
+        void attachChild(Node node) {
+            if (node.weight == 0) {
+                return;
+            }
+            boolean isChain = node.childrenByName.size() == 1 && !node.childrenByName.containsKey(OWN_ENTRIES);
+            Node child = isChain ? node.childrenByWeight.first() : node;
+            child.name = child.pathLength == pathLength ? OWN_ENTRIES : getChildName(child.path);
+            childrenByName.put(child.name, child);
+            childrenByWeight.add(child);
         }
     }
 }

@@ -26,8 +26,9 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Everything that is wrong with a cluster, judged from what its metadata servers answered: their own alerts, and those
- * that follow from their answers and their silence. The status page, {@code admin status} and the metrics all use it.
+ * Everything that is wrong with a cluster, derived from the responses of its metadata servers: their own alerts, and
+ * those that follow from their answers and their silence. The status page, {@code admin status} and the metrics all use
+ * it.
  */
 public final class Diagnosis {
     /** A gateway that has missed five heartbeats is down. */

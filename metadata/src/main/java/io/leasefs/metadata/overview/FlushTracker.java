@@ -11,11 +11,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flushes of each open file, as heartbeats report them. Every member keeps them, so a new leader knows how long a file
- * has stalled. They are displayed, and decide nothing.
+ * The flushes of each open file, as heartbeats report them. Every member keeps them, so a new leader knows how long a
+ * file has stalled. The values are only displayed; no protocol decision depends on them.
  */
 public final class FlushTracker implements StateListener {
-    /** A rate covers between one and two of these. */
+    /** A rate is the mean over one to two periods of this length. */
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     record Flush(long nanoTime, long flushPoint) {}

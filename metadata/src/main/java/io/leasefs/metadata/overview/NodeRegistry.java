@@ -15,13 +15,15 @@ import io.leasefs.protocol.wire.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The gateways that have sent this server a heartbeat, and the other nodes whose certificates expire soon. It is not
- * logged: every member gets the heartbeats. Confined to the loop.
+ * logged: every member gets the heartbeats, and stores the gateways' names. Confined to the loop.
  */
 public final class NodeRegistry {
     public static final Protocol<NodeHeartbeat, Membership> PROTOCOL = new Protocol<>(
@@ -39,6 +41,7 @@ public final class NodeRegistry {
 
     private final Map<String, Entry> entriesByName = new TreeMap<>();
     private final EventLoop loop;
+    private Consumer<List<String>> gatewayListener = _ -> {};
     private volatile MetadataServerStatus localFields = MetadataServerStatus.getDefaultInstance();
 
     public NodeRegistry(EventLoop loop) {
@@ -50,8 +53,20 @@ public final class NodeRegistry {
         network.listen(PROTOCOL, () -> loop, connection -> new Responder(connection, expectedSecret, membership));
     }
 
+    /** Expects heartbeats from the gateways with {@code names}, and passes each later change of the names to {@code listener}. */
+    public void restoreGateways(List<String> names, Consumer<List<String>> listener) {
+        for (String name : names) {
+            NodeStatus node =
+                    NodeStatus.newBuilder().setName(name).setIsGateway(true).build();
+            entriesByName.putIfAbsent(name, new Entry(node, loop.getNanoTime()));
+        }
+        gatewayListener = listener;
+    }
+
     public void forgetNode(String name) {
-        entriesByName.remove(name);
+        if (entriesByName.remove(name) != null) {
+            reportGateways();
+        }
     }
 
     /** Sets the fields of this server's status that only its process knows: its certificate and its page. */
@@ -61,7 +76,9 @@ public final class NodeRegistry {
 
     public void describeNodes(ClusterStatus.Builder status) {
         status.getServerBuilder().mergeFrom(localFields);
-        entriesByName.values().removeIf(this::isOutdated);
+        if (entriesByName.values().removeIf(this::isOutdated)) {
+            reportGateways();
+        }
         for (Entry entry : entriesByName.values()) {
             status.addNodes(entry.node.toBuilder().setSilentMillis(getAge(entry).toMillis()));
         }
@@ -72,13 +89,24 @@ public final class NodeRegistry {
         boolean isExpiring = node.hasCertificateExpiryMillis()
                 && node.getCertificateExpiryMillis() - loop.getWallClockMillis()
                         < CERTIFICATE_WARNING_PERIOD.toMillis();
-        entriesByName.remove(node.getName());
+        boolean wasKnown = entriesByName.remove(node.getName()) != null;
         if (!heartbeat.getIsStopping()
                 && (node.getIsGateway() || isExpiring)
                 && entriesByName.size() < MAX_NODE_COUNT
                 && node.getName().length() <= MAX_NAME_LENGTH) {
             entriesByName.put(node.getName(), new Entry(node, loop.getNanoTime()));
         }
+        if (node.getIsGateway() && wasKnown != entriesByName.containsKey(node.getName())) {
+            reportGateways();
+        }
+    }
+
+    private void reportGateways() {
+        gatewayListener.accept(entriesByName.values().stream()
+                .map(Entry::node)
+                .filter(NodeStatus::getIsGateway)
+                .map(NodeStatus::getName)
+                .toList());
     }
 
     private boolean isOutdated(Entry entry) {

@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Judges each open file and each feed without one. Confined to the loop. */
+/** Determines the recording state of each open file, and of each feed that has no open file. Confined to the loop. */
 public final class RecordingMonitor {
     /** The longest silence of a healthy recording, also between two files. */
     private static final long MAX_SILENCE_MILLIS = 10_000;
@@ -105,7 +105,7 @@ public final class RecordingMonitor {
             return getAgeMillis(history) > MAX_SILENCE_MILLIS ? STALLED : FLUSHING;
         }
         FeedRecord feed = state.getFeeds().findFeed(file.id());
-        // Only the oldest open file of a feed is due. A later one is opened ahead.
+        // Only the oldest open file of a feed is expected to flush. A later one was opened ahead of its start time.
         if (feed != null && feed.getOpenFileIdsCount() > 0 && feed.getOpenFileIds(0) != file.id()) {
             return OPENED;
         }

@@ -9,14 +9,19 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
-    private static final int HUNG_PENALTY = 128;
-    private static final int SUSPECT_PENALTY = 64;
-    private static final int DOMAIN_IN_PIPELINE_PENALTY = 32;
+    private static final int HUNG_PENALTY = 512;
+    private static final int SUSPECT_PENALTY = 256;
+    private static final int DOMAIN_WITH_SILENT_SERVERS_PENALTY = 128;
+    private static final int DOMAIN_IN_PIPELINE_PENALTY = 64;
+    private static final int DOMAIN_WITH_ONE_SILENT_SERVER_PENALTY = 32;
     private static final int SLOW_PENALTY = 16;
     private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 8;
     private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 4;
@@ -24,6 +29,7 @@ final class PipelineConstraints {
     private static final int DOMAIN_IN_LAST_PIPELINE_PENALTY = 1;
 
     private final LongSet suspectIds;
+    private final Map<String, Integer> penaltiesBySilentDomain = new HashMap<>();
     private final LongList lastPipelineIds = new LongArrayList();
     private final List<String> lastPipelineDomains = new ArrayList<>();
     private final LongList commonIds = new LongArrayList();
@@ -32,6 +38,12 @@ final class PipelineConstraints {
     /** @param domainLookup returns the failure domain of a storage id, or the empty string */
     PipelineConstraints(AllocatePipeline request, LongFunction<String> domainLookup) {
         suspectIds = new LongOpenHashSet(request.getSuspectStorageIdsList());
+        for (long storageId : Set.copyOf(request.getSilentStorageIdsList())) {
+            penaltiesBySilentDomain.merge(
+                    domainLookup.apply(storageId),
+                    DOMAIN_WITH_ONE_SILENT_SERVER_PENALTY,
+                    (_, _) -> DOMAIN_WITH_SILENT_SERVERS_PENALTY);
+        }
         boolean isFirst = true;
         for (Pipeline pipeline : request.getOpenPipelinesList()) {
             lastPipelineIds.clear();
@@ -65,6 +77,7 @@ final class PipelineConstraints {
             }
         }
         return penalty
+                + penaltiesBySilentDomain.getOrDefault(candidate.getFailureDomain(), 0)
                 + (candidate.isHung() ? HUNG_PENALTY : 0)
                 + (candidate.isSlow() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)

@@ -1,19 +1,28 @@
 package io.leasefs.metadata.placement;
 
+import io.leasefs.protocol.wire.ServerUsage;
+
 /** A chunk server that can store a new replica. */
 public interface PlacementCandidate {
     long getStorageId();
 
     String getFailureDomain();
 
+    /** Returns the usage in the server's last heartbeat. */
+    ServerUsage getUsage();
+
     /** Returns the load on the server's disks, in units of one open replica. See {@link WriteLoads}. */
     double getWriteLoad();
 
     /** Returns whether the server reports that every disk with space is slow or hung. */
-    boolean isSlow();
+    default boolean isSlow() {
+        return getUsage().getIsSlow();
+    }
 
     /** Returns whether the server reports that every disk with space is hung. */
-    boolean isHung();
+    default boolean isHung() {
+        return getUsage().getIsHung();
+    }
 
     /** Returns the available share of the server's capacity, from 0 to 1. */
     double getAvailableFraction();

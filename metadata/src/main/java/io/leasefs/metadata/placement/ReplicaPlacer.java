@@ -6,7 +6,9 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -15,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The placement policy: which servers get a new replica, and which one gives up a surplus replica. */
 public final class ReplicaPlacer<C extends PlacementCandidate> {
-    /** In a smaller cluster most pairs of servers are connected anyway. */
+    /**
+     * Preferred successors are used from this many servers on. In a smaller cluster, most pairs of servers are
+     * connected anyway.
+     */
     private static final int MIN_SERVERS_FOR_SUCCESSORS = 16;
 
     /** A preferred successor gives way to a random server whose cost is lower by more than this factor. */
@@ -24,10 +29,12 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     private final CandidatePool<C> pool;
     private final SuccessorRings<C> successorRings;
     private final List<C> candidates;
+    private final Map<Long, C> candidatesById = new HashMap<>();
 
     /** @param candidates the servers that can store a new replica now */
     public ReplicaPlacer(List<C> candidates) {
         this.candidates = candidates;
+        candidates.forEach(candidate -> candidatesById.put(candidate.getStorageId(), candidate));
         pool = new CandidatePool<>(candidates);
         successorRings = new SuccessorRings<>(candidates);
     }
@@ -60,6 +67,13 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                                 && CandidatePool.computeCost(successor) <= maxCost)
                         .min(Comparator.comparingDouble(CandidatePool::computeCost))
                         .orElse(member);
+            }
+            if (members.size() < request.getPreferredStorageIdsCount()) {
+                C preferred = candidatesById.get(request.getPreferredStorageIds(members.size()));
+                member =
+                        preferred != null && penaltyFunction.applyAsInt(preferred) <= penaltyFunction.applyAsInt(member)
+                                ? preferred
+                                : member;
             }
             members.add(member);
         }

@@ -6,7 +6,6 @@ import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
-import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
@@ -226,7 +225,7 @@ final class ChunkRecovery {
     /** Returns the servers whose replica of this chunk id has packets that did not come from this pipeline. */
     private List<ServerState> listHoldersOfOtherData() {
         return scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
-                .filter(TrackedReplica::hasData)
+                .filter(replica -> replica.hasData() && !replica.isDuplicate())
                 .filter(replica -> replica.getState() != ReplicaState.UNSEALED
                         || replica.report().getPipelineId() != pipelineId)
                 .map(replica -> replica.stream().getServer())

@@ -5,7 +5,10 @@ import io.leasefs.protocol.wire.Progress;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What the fence answers of one file allow. A pure function of those answers and the logged state. */
+/**
+ * The next step of a file's recovery, given the answers to its fences. A pure function of those answers and the logged
+ * state.
+ */
 sealed interface RecoveryDecision {
     /** The chunk has no continuous answer, and a member that is not destroyed has not answered. */
     record AwaitMembers(int chunkIndex) implements RecoveryDecision {}

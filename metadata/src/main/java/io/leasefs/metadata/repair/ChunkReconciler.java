@@ -100,8 +100,13 @@ final class ChunkReconciler {
             }
         }
         if (isViewComplete.getAsBoolean()) {
-            replicas.trackedReplicas()
-                    .forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
+            for (TrackedReplica replica : replicas.trackedReplicas()) {
+                if (replica.isDuplicate()) {
+                    deletes.requestDelete(replica);
+                } else {
+                    deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA);
+                }
+            }
             replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
         }
     }
@@ -133,12 +138,17 @@ final class ChunkReconciler {
 
     private void removeEmptyReplica(ChunkId chunkId, TrackedReplica replica) {
         if (isViewComplete.getAsBoolean()
-                && replica.getState() == ReplicaState.UNSEALED
+                && (replica.getState() == ReplicaState.UNSEALED || replica.isDuplicate())
                 // A lost log batch marks every open replica of its disk as damaged, also an empty one.
                 && replica.report().getDurable().equals(Progress.getDefaultInstance())
                 && replica.report().getPipelineId() != PipelineIds.ANY_REPLICA
                 && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
-            deletes.requestDelete(replica.stream(), chunkId, replica.report().getPipelineId());
+            if (replica.isDuplicate()) {
+                deletes.requestDelete(replica);
+            } else {
+                deletes.requestDelete(
+                        replica.stream(), chunkId, replica.report().getPipelineId());
+            }
         }
     }
 
@@ -150,7 +160,8 @@ final class ChunkReconciler {
                         .setChunkIndex(chunkId.chunkIndex())
                         .setVersion(chunk.version)
                         .setStartOffset(chunk.startOffset)
-                        .setEndOffset(chunk.endOffset);
+                        .setEndOffset(chunk.endOffset)
+                        .setReportedEndOffset(replica.report().getDurable().getEndOffset());
                 scope.commands().addCommand(replica.stream(), command -> command.addSeals(seal));
             }
         }
@@ -177,12 +188,13 @@ final class ChunkReconciler {
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
         }
-        // Unsealed replicas are deleted too: a server with a full disk cannot store the seal, and would get it forever.
+        // Unsealed replicas are deleted too: a server with a full disk cannot store the seal, and the leader would
+        // repeat the seal command forever.
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
             if (retention.mayDelete(chunk, replica)) {
-                excessHolders.add(replica.stream());
+                deletes.requestDelete(replica);
             }
         }
-        excessHolders.forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
+        excessHolders.forEach(holder -> deletes.requestSurplusDelete(holder, chunkId, chunk.version));
     }
 }

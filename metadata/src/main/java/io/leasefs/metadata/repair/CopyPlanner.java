@@ -11,7 +11,6 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -74,6 +73,15 @@ final class CopyPlanner {
         int level = needsOtherDomain
                 ? RepairQueue.SINGLE_DOMAIN_LEVEL
                 : Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
+        if (level == Protocols.REPLICA_COUNT - 1 && chunk.hasLaggingReplica()) {
+            level = RepairQueue.RECOVERED_LEVEL;
+        }
+        if (needsCopy
+                && level == Protocols.REPLICA_COUNT - 1
+                && scope.directory().getOfflineDisks().isReplicaAwaited(chunkId)) {
+            queue.putChunk(chunkId, RepairQueue.OFFLINE_DISK_LEVEL, nowNanos);
+            return;
+        }
         entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
         if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
             startCopy(chunkId, chunk, holders, entry.copyAttempts);
@@ -128,6 +136,7 @@ final class CopyPlanner {
                         && replica.report().getDurable().getStartOffset() <= chunk.startOffset
                         && replica.report().getDurable().getEndOffset() >= endOffset)
                 .map(replica -> replica.stream().getServer())
+                .distinct()
                 .toList();
         // A silent holder of the whole chunk may return.
         if (endOffset == chunk.startOffset
@@ -169,18 +178,10 @@ final class CopyPlanner {
         List<ServerState> excludedServers = new ArrayList<>();
         chunk.unknownReplicas.forEach(
                 replica -> excludedServers.add(replica.stream().getServer()));
-        boolean hasRetainedReplica = false;
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
-            boolean isRetained = !retention.mayReplace(chunk, replica);
-            hasRetainedReplica |= isRetained;
-            if (isRetained || deletes.isPending(replica.stream().getStorageId(), chunkId)) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
                 excludedServers.add(replica.stream().getServer());
             }
-        }
-        // A replica on an offline disk may hold bytes of a later chunk. Its server deletes it in favor of a copy.
-        Collection<ServerState> offlineServers = scope.directory().getServersWithOfflineDisk();
-        if (!offlineServers.isEmpty() && (hasRetainedReplica || retention.mayOverlapMissingChunk(chunkId, chunk))) {
-            excludedServers.addAll(offlineServers);
         }
         copies.tryStartCopy(
                 new CopyRequest(

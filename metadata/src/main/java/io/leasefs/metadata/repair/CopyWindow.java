@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * <p>The window starts small, grows while it limits copies, and halves while the servers' commit latency is well above
  * its baseline. The baseline follows the latency only at the minimum window, so a lasting load of another origin
- * becomes the new baseline and does not hold repair back for good.
+ * becomes the new baseline and does not throttle repair permanently.
  */
 final class CopyWindow {
     static final long UPDATE_INTERVAL_NANOS = 1_000_000_000;
@@ -43,7 +43,8 @@ final class CopyWindow {
         } else if (!hasLimitedCopies) {
             size -= size / 8;
         } else if (hadLimitedCopies || samples.length == 0) {
-            // Not at the first update: the effect of the first copies takes a flush and a heartbeat to arrive.
+            // The window does not grow at the first update: the effect of the first copies takes a flush and a
+            // heartbeat to arrive.
             size += size / 2;
         }
         size = Math.max(minSize, size);

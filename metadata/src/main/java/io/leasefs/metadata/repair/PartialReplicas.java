@@ -10,7 +10,11 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +30,7 @@ public final class PartialReplicas {
 
     /** Returns the partial replicas of a nonempty sealed chunk, those on responsive servers first. */
     public static List<TrackedReplica> listSources(ReplicaIndex replicas, FileInode file, int chunkIndex) {
-        return replicas.listChunksWithTrackedData(file.id()).stream()
+        List<TrackedReplica> sources = replicas.listChunksWithTrackedData(file.id()).stream()
                 .filter(chunkId ->
                         chunkId.chunkIndex() < file.chunkCount() && file.findOpenChunk(chunkId.chunkIndex()) == null)
                 .flatMap(chunkId -> replicas.getReplicas(chunkId).trackedReplicas().stream())
@@ -35,8 +39,41 @@ public final class PartialReplicas {
                                 (TrackedReplica replica) -> !replica.stream().isResponsive())
                         .thenComparing(replica -> replica.report().getIsDamaged())
                         .thenComparingInt(replica -> Math.abs(replica.report().getChunkIndex() - chunkIndex)))
-                .limit(MAX_SOURCE_COUNT)
                 .toList();
+        return limitSources(
+                sources,
+                source -> source.stream().isResponsive()
+                                && !source.report().getIsDamaged()
+                                && source.getState() != ReplicaState.CORRUPT
+                        ? source.report().getDurable()
+                        : Progress.getDefaultInstance(),
+                file.extents().getStartOffset(chunkIndex));
+    }
+
+    /**
+     * Returns at most {@link #MAX_SOURCE_COUNT} of {@code sources}. The limit never drops those whose intact extents together
+     * reach furthest from {@code startOffset}, because many short sources would otherwise hide the only long one.
+     */
+    static <T> List<T> limitSources(List<T> sources, Function<T, Progress> getIntactExtent, long startOffset) {
+        if (sources.size() <= MAX_SOURCE_COUNT) {
+            return sources;
+        }
+        Set<T> selected = new LinkedHashSet<>();
+        for (long offset = startOffset; ; ) {
+            long coveredOffset = offset;
+            Optional<T> longest = sources.stream()
+                    .filter(source -> getIntactExtent.apply(source).getStartOffset() <= coveredOffset
+                            && getIntactExtent.apply(source).getEndOffset() > coveredOffset)
+                    .max(Comparator.comparingLong(
+                            source -> getIntactExtent.apply(source).getEndOffset()));
+            if (longest.isEmpty()) {
+                break;
+            }
+            selected.add(longest.get());
+            offset = getIntactExtent.apply(longest.get()).getEndOffset();
+        }
+        selected.addAll(sources);
+        return selected.stream().limit(MAX_SOURCE_COUNT).toList();
     }
 
     /** Returns the indexes of the other sealed chunks of which {@code replica} may hold bytes. */

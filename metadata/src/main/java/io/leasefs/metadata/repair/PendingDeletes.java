@@ -2,9 +2,11 @@ package io.leasefs.metadata.repair;
 
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -48,11 +50,45 @@ final class PendingDeletes {
     }
 
     /**
-     * Sends a delete, unless the server is silent, its window is full or the same command was sent recently.
-     *
-     * @param pipelineId unless it is {@link PipelineIds#ANY_REPLICA}, only an unsealed replica with this pipeline id is deleted
+     * Sends a delete for the reported replica. If its server has another replica of the chunk by then, that one is
+     * treated as a duplicate.
      */
+    void requestDelete(TrackedReplica replica) {
+        ReplicaReport report = replica.report();
+        var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        DeleteReplica.Builder command =
+                createCommand(chunkId).setReported(report.toBuilder().clearDuplicates());
+        if (!replica.isDuplicate()) {
+            sendDelete(replica.stream(), chunkId, command);
+        } else if (replica.stream().isResponsive()) {
+            // A duplicate never counts as a holder, so its delete is not remembered.
+            command.setPipelineId(report.getPipelineId());
+            scope.commands().addCommand(replica.stream(), message -> message.addDeletes(command));
+        }
+    }
+
+    /** Sends a delete for a current replica of a live chunk with {@code version}. */
+    void requestSurplusDelete(ReportStream holder, ChunkId chunkId, long version) {
+        sendDelete(
+                holder,
+                chunkId,
+                createCommand(chunkId)
+                        .setReported(ReplicaReport.newBuilder()
+                                .setState(ReplicaState.SEALED)
+                                .setVersion(version)));
+    }
+
+    /** @param pipelineId unless it is {@link PipelineIds#ANY_REPLICA}, only an unsealed replica with this pipeline id is deleted */
     void requestDelete(ReportStream stream, ChunkId chunkId, long pipelineId) {
+        sendDelete(stream, chunkId, createCommand(chunkId).setPipelineId(pipelineId));
+    }
+
+    private static DeleteReplica.Builder createCommand(ChunkId chunkId) {
+        return DeleteReplica.newBuilder().setFileId(chunkId.fileId()).setChunkIndex(chunkId.chunkIndex());
+    }
+
+    /** Sends a delete, unless the server is silent, its window is full or the same command was sent recently. */
+    private void sendDelete(ReportStream stream, ChunkId chunkId, DeleteReplica.Builder command) {
         if (!stream.isResponsive()) {
             return;
         }
@@ -64,17 +100,14 @@ final class PendingDeletes {
                 : previous.stream() == stream && scope.getNanos() - previous.sentNanos() < RETRY_TIMEOUT_NANOS) {
             return;
         }
-        DeleteReplica.Builder command = DeleteReplica.newBuilder()
-                .setFileId(chunkId.fileId())
-                .setChunkIndex(chunkId.chunkIndex())
-                .setPipelineId(pipelineId);
         Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
         // A delete for a live file relies on three other replicas that exist now, so it is sent at once.
         if (scope.replicas().isFileDeleted(chunkId.fileId())
                 ? scope.commands().addDeferredCommand(stream, appender)
                 : scope.commands().addCommand(stream, appender)) {
             deletes.commands.put(
-                    chunkId, new SentDelete(stream, scope.getNanos(), pipelineId != PipelineIds.ANY_REPLICA));
+                    chunkId,
+                    new SentDelete(stream, scope.getNanos(), command.getPipelineId() != PipelineIds.ANY_REPLICA));
             issuedCount++;
         }
     }

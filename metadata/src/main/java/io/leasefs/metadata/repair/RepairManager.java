@@ -17,7 +17,6 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -41,7 +40,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final LocationSweeper sweeper;
-    private final Duration offlineDiskTimeout;
+
     private final RepairQueue queue = new RepairQueue(QUEUE_LEVEL_CAPACITY);
     private final DeletedFileQueue deletedFiles;
     private final PendingDeletes deletes;
@@ -55,12 +54,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private boolean isClosed;
 
     public RepairManager(
-            LeaderScope scope,
-            BooleanSupplier isViewComplete,
-            LocationSweeper sweeper,
-            CopyScheduler copies,
-            Duration offlineDiskTimeout) {
-        this.offlineDiskTimeout = offlineDiskTimeout;
+            LeaderScope scope, BooleanSupplier isViewComplete, LocationSweeper sweeper, CopyScheduler copies) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
@@ -108,7 +102,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         // unsealed.
         boolean isStale = state == ReplicaState.UNSEALED
                 && scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
-                        .anyMatch(replica -> replica.stream() == stream && replica.getState() == ReplicaState.STALE);
+                        .anyMatch(replica -> replica.stream() == stream
+                                && !replica.isDuplicate()
+                                && replica.getState() == ReplicaState.STALE);
         deletes.handleReport(stream, chunkId, isStale ? ReplicaState.STALE : state);
         if (scope.replicas().isFileDeleted(chunkId.fileId())) {
             deletedFiles.addFile(chunkId.fileId());
@@ -189,7 +185,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 .setSingleReplicaChunkCount(queue.countChunks(1))
                 .setUnderReplicatedChunkCount(queue.countChunks(1)
                         + queue.countChunks(2)
-                        + queue.countChunks(RepairQueue.SINGLE_DOMAIN_LEVEL))
+                        + queue.countChunks(RepairQueue.RECOVERED_LEVEL)
+                        + queue.countChunks(RepairQueue.SINGLE_DOMAIN_LEVEL)
+                        + queue.countChunks(RepairQueue.OFFLINE_DISK_LEVEL))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
                 .setUnknownReplicaCount(unknownCount)
                 .setIssuedDeleteCount(deletes.getIssuedCount());
@@ -227,15 +225,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
-    /**
-     * A disk that went offline gets the time to return that a silent server gets. Nobody knows which replicas it holds,
-     * so every chunk that lacks only one replica waits.
-     */
     private void visitQueue(int maxChunksPerLevel) {
-        boolean awaitsDisk = scope.directory().hasRecentlyOfflineDisk(offlineDiskTimeout);
-        for (int level = 0; level <= RepairQueue.WATCH_LEVEL; level++) {
+        for (int level : RepairQueue.LEVELS_BY_PRIORITY) {
             for (ChunkId chunkId : queue.rotateChunks(level, maxChunksPerLevel)) {
-                reconciler.reconcileChunk(chunkId, !awaitsDisk || level != Protocols.REPLICA_COUNT - 1);
+                reconciler.reconcileChunk(chunkId, true);
             }
         }
     }

@@ -82,6 +82,13 @@ final class SealedChunkState {
         }
     }
 
+    /** Returns whether a replica has missed the chunk's last packets or its fence, as a recovery can leave one. */
+    boolean hasLaggingReplica() {
+        return invalidReplicas.stream()
+                        .anyMatch(replica -> replica.getState() == ReplicaState.STALE && !replica.isDuplicate())
+                || !expectedReplicas.containsAll(unsealedReplicas);
+    }
+
     boolean isCoveredBy(TrackedReplica replica) {
         return replica.coversExtent(version, startOffset, endOffset);
     }

@@ -1,7 +1,6 @@
 package io.leasefs.metadata.repair;
 
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
@@ -10,7 +9,6 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Protects the {@link PartialReplicas} of other chunks. After a recovery, the only three copies of an acknowledged byte may
@@ -39,29 +37,15 @@ final class SourceRetention {
     }
 
     /**
-     * A copy replaces a replica with the sealed extent alone. Only later chunks hold that back, so no two chunks wait for each
-     * other. A recovery gives a byte to an earlier chunk of these only if that has it on three servers.
+     * A seal cuts a replica to the sealed extent, unless the replica becomes stale. The writer's own seals cut no committed
+     * byte. Only later chunks hold a seal back, so no two chunks wait for each other. A recovery gives a byte to an earlier
+     * chunk of these only if that has it on three servers.
      */
-    boolean mayReplace(SealedChunkState chunk, TrackedReplica replica) {
-        return !hasOutdatedReport(chunk, replica)
-                && !overlapsUnderReplicatedChunk(
-                        chunk.file, replica, replica.report().getChunkIndex());
-    }
-
-    /** A seal cuts a replica to the sealed extent, unless the replica becomes stale. The writer's own seals cut no committed byte. */
     boolean maySeal(SealedChunkState chunk, TrackedReplica replica) {
-        return replica.report().getHasWriterVersion() || !chunk.isCoveredBy(replica) || mayReplace(chunk, replica);
-    }
-
-    /** Returns whether an unreported replica of the chunk may hold bytes of a later chunk that has no confirmed holder. */
-    boolean mayOverlapMissingChunk(ChunkId chunkId, SealedChunkState chunk) {
-        SealedExtents extents = chunk.file.extents();
-        long limitOffset = chunk.startOffset + scope.directory().getChunkSizeBytes();
-        return IntStream.range(chunkId.chunkIndex() + 1, extents.getCount())
-                .limit(Protocols.MAX_OPEN_CHUNKS)
-                .takeWhile(index -> extents.getStartOffset(index) < limitOffset)
-                .filter(index -> !extents.isEmpty(index) && extents.getVersion(index) == chunk.version)
-                .anyMatch(index -> countConfirmedHolders(chunk.file, index) == 0);
+        return replica.report().getHasWriterVersion()
+                || !chunk.isCoveredBy(replica)
+                || !overlapsUnderReplicatedChunk(
+                        chunk.file, replica, replica.report().getChunkIndex());
     }
 
     private int countConfirmedHolders(FileInode file, int chunkIndex) {

@@ -11,7 +11,6 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashSet;
@@ -82,7 +81,7 @@ final class UnknownReplicas {
     private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         List<TrackedReplica> obsoleteReplicas =
                 replicas.stream().filter(this::isOfEarlierGeneration).toList();
-        obsoleteReplicas.forEach(replica -> deletes.requestDelete(replica.stream(), chunkId, PipelineIds.ANY_REPLICA));
+        obsoleteReplicas.forEach(deletes::requestDelete);
         if (obsoleteReplicas.isEmpty()) {
             deletableChunkIds.remove(chunkId);
         }

@@ -1,11 +1,15 @@
 package io.leasefs.metadata.report;
 
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
 import io.leasefs.metadata.location.FileLocations;
 import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.work.WorkerTasks;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -68,7 +72,7 @@ public final class LocationSweeper {
         requestSweep();
     }
 
-    /** Has a sweep start after this call, if a listener is set. */
+    /** Requests a sweep that starts after this call, if a listener is set. */
     public void requestSweep() {
         isRequested = listener != null;
     }
@@ -100,6 +104,7 @@ public final class LocationSweeper {
             if (isClosed) {
                 return;
             }
+            findings.offlineReplicas.forEach(directory.getOfflineDisks()::recordLoss);
             if (listener != null) {
                 for (int index = 0; index < findings.chunkIds.size(); index++) {
                     listener.onChunkFound(findings.chunkIds.get(index), findings.missingCounts.getInt(index));
@@ -119,11 +124,13 @@ public final class LocationSweeper {
         final List<ChunkId> chunkIds = new ArrayList<>();
         final IntList missingCounts = new IntArrayList();
         final LongList deletedFileIds = new LongArrayList();
+        final Multimap<ServerState, ChunkId> offlineReplicas =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
         long scannedChunkCount;
 
         boolean isFull() {
             return scannedChunkCount >= MAX_CHUNKS_PER_STEP
-                    || chunkIds.size() + deletedFileIds.size() >= MAX_FINDINGS_PER_STEP;
+                    || chunkIds.size() + deletedFileIds.size() + offlineReplicas.size() >= MAX_FINDINGS_PER_STEP;
         }
     }
 
@@ -139,12 +146,21 @@ public final class LocationSweeper {
         private final boolean checksDomains = collectsFindings && directory.hasSeveralDomains();
         private final int[] domainNumbers = slots.numberDomains();
         private final IntArrayList chunkSlots = new IntArrayList();
+        /** The retired slots of servers that have restarted or reconnected with a disk offline. */
+        private final Int2ObjectMap<ServerState> offlineServersBySlot = new Int2ObjectOpenHashMap<>();
+
         private int nextShardIndex;
         private long[] fileIds = LongArrays.EMPTY_ARRAY;
         private int nextFileIndex;
 
         Sweep() {
-            retiredSlots.forEach(retiredSlotSet::set);
+            retiredSlots.forEach(slot -> {
+                retiredSlotSet.set(slot);
+                ServerState server = directory.findServer(slots.getSlotOwners()[slot]);
+                if (server != null && directory.getOfflineDisks().hasOfflineDisk(server)) {
+                    offlineServersBySlot.put(slot, server);
+                }
+            });
         }
 
         boolean isFinished() {
@@ -170,6 +186,16 @@ public final class LocationSweeper {
             return slot < domainNumbers.length ? domainNumbers[slot] : SlotTable.NO_SLOT;
         }
 
+        private void findOfflineReplicas(ChunkId chunkId, FileLocations file, Findings findings) {
+            file.readSlots(chunkId.chunkIndex(), chunkSlots);
+            chunkSlots.forEach(slot -> {
+                ServerState server = offlineServersBySlot.get(slot);
+                if (server != null) {
+                    findings.offlineReplicas.put(server, chunkId);
+                }
+            });
+        }
+
         private void scanFile(long fileId, FileLocations file, Findings findings) {
             int chunkLimit = file.getChunkLimit();
             findings.scannedChunkCount += chunkLimit;
@@ -177,6 +203,9 @@ public final class LocationSweeper {
                 if (file.isFullyReplicated(chunkIndex, servingSlots)
                         && !(checksDomains && file.isInOneDomain(chunkIndex, domainNumbers))) {
                     continue;
+                }
+                if (!offlineServersBySlot.isEmpty()) {
+                    findOfflineReplicas(new ChunkId(fileId, chunkIndex), file, findings);
                 }
                 file.removeReplicas(chunkIndex, isSlotRetired, chunkSlots);
                 if (!collectsFindings || file.isDeleted()) {

@@ -19,12 +19,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every reported replica, on followers as on the leader. Sealed replicas that match the log are in the {@link
- * LocationTable}; the few others are {@link TrackedReplica tracked} as reported. Nothing is judged on arrival, so a
- * report that is older or newer than the applied log causes no deletion.
+ * Every reported replica, on followers as on the leader. Sealed replicas that match the log are in the
+ * {@link LocationTable}; the few others are {@link TrackedReplica tracked} as reported. No command results from the
+ * arrival of a report, so a report that is older or newer than the applied log causes no deletion.
  */
 public final class ReplicaIndex {
-    /** Beyond this many tracked replicas, further sealed ones are only counted. Beyond twice as many, none fits. */
+    /**
+     * Beyond this many tracked replicas, further sealed ones are only counted. Beyond twice as many, no further replica
+     * of any kind is tracked.
+     */
     private static final int MAX_TRACKED_REPLICAS = 2_000_000;
 
     /** Bounds the array that one replica of a deleted file can allocate. A higher chunk index is tracked. */
@@ -147,9 +150,10 @@ public final class ReplicaIndex {
 
     /** Returns whether {@code report} only repeats the stream's previous report of a tracked replica. */
     boolean isRepeated(ReportStream stream, ReplicaReport report) {
-        return trackedReplicas
-                .getOrDefault(new ChunkId(report.getFileId(), report.getChunkIndex()), List.of())
-                .contains(new TrackedReplica(stream, report));
+        List<TrackedReplica> replicas =
+                trackedReplicas.getOrDefault(new ChunkId(report.getFileId(), report.getChunkIndex()), List.of());
+        return replicas.contains(new TrackedReplica(stream, report))
+                && replicas.stream().noneMatch(replica -> replica.stream() == stream && replica.isDuplicate());
     }
 
     /**
@@ -159,28 +163,51 @@ public final class ReplicaIndex {
      */
     boolean applyReport(ReportStream stream, ReplicaReport report) {
         var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        if (report.hasDuplicates() && !applyDuplicates(stream, chunkId, report)) {
+            return false;
+        }
         boolean isSealed = report.getState() == ReplicaState.SEALED;
-        if (isSealed != hasReportedSealed(stream, chunkId)) {
+        boolean wasSealed = hasReportedSealed(stream, chunkId);
+        if (isSealed != wasSealed) {
             stream.sealedDigest ^= chunkId.computeDigest();
         }
-        untrackReplicas(chunkId, replica -> replica.stream().getStorageId() == stream.getStorageId());
+        untrackReplicas(
+                chunkId, replica -> replica.stream().getStorageId() == stream.getStorageId() && !replica.isDuplicate());
         if (isSealed && addSealedReplica(chunkId, report.getVersion(), stream)) {
             return true;
         }
         locations.removeReplica(chunkId, stream.getStorageId());
         if (report.getState() == ReplicaState.REMOVED) {
+            // An unsealed replica may have missed packets, so it is not worth waiting for.
+            if (wasSealed) {
+                directory.getOfflineDisks().recordLoss(stream.getServer(), chunkId);
+            }
             return true;
         }
         if (isSealed && trackedReplicaCount >= MAX_TRACKED_REPLICAS && !needsTracking(chunkId)) {
             stream.untrackedReplicaCount++;
             return true;
         }
+        return trackReplica(chunkId, sealedPipelines.classifyReplica(new TrackedReplica(stream, report)));
+    }
+
+    private boolean applyDuplicates(ReportStream stream, ChunkId chunkId, ReplicaReport report) {
+        untrackReplicas(
+                chunkId, replica -> replica.isDuplicate() && replica.stream().getStorageId() == stream.getStorageId());
+        for (ReplicaReport duplicate : report.getDuplicates().getReplicasList()) {
+            if (!trackReplica(chunkId, new TrackedReplica(stream, duplicate))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean trackReplica(ChunkId chunkId, TrackedReplica replica) {
         if (trackedReplicaCount >= 2 * MAX_TRACKED_REPLICAS) {
             return false;
         }
-        TrackedReplica replica = sealedPipelines.classifyReplica(new TrackedReplica(stream, report));
         trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(replica);
-        if (!isSealed && replica.hasData()) {
+        if (replica.getState() != ReplicaState.SEALED && replica.hasData()) {
             chunksWithTrackedData.add(chunkId);
         }
         trackedReplicaCount++;
@@ -198,10 +225,10 @@ public final class ReplicaIndex {
                         || file.findOpenChunk(chunkId.chunkIndex()) != null);
     }
 
-    /** A tracked report removes its server from the table, so a slot of that server comes from a later slice. */
+    /** The tracked report of a primary removes its server from the table, so a slot of that server comes from a later slice. */
     private boolean isSuperseded(TrackedReplica replica, IntList chunkSlots) {
         long[] slotOwners = slots.getSlotOwners();
-        for (int index = 0; index < chunkSlots.size(); index++) {
+        for (int index = 0; index < chunkSlots.size() && !replica.isDuplicate(); index++) {
             if (slotOwners[chunkSlots.getInt(index)] == replica.stream().getStorageId()) {
                 return true;
             }

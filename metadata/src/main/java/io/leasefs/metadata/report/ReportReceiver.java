@@ -30,18 +30,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the report streams, on followers as on the leader.
  *
- * <p>One server's messages are applied in order, and each only once the log has reached its position. Slices run on
- * the worker pool, one per server at a time, so different servers' full reports are applied in parallel. Signs of
- * life take effect on arrival. Any inconsistency closes the connection, and the server reports again from nothing.
+ * <p>One server's messages are applied in order, and each only once the log has reached its position. Slices run on the
+ * worker pool, one per server at a time, so different servers' full reports are applied in parallel. A server counts as
+ * responsive as soon as a message arrives. Any inconsistency closes the connection, and the server reports again from
+ * nothing.
  *
  * <p>The exception is a full report at a follower, which is applied <em>early</em>, so that it overlaps with the replay
- * of the log. A replica whose seal is not applied yet is tracked until it is. A slice with many of those is aborted, and
- * applied again once the log has reached its position.
+ * of the log. A replica whose seal is not applied yet is tracked until it is. A slice with many of those is aborted,
+ * and applied again once the log has reached its position.
  */
 public final class ReportReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(ReportReceiver.class);
 
     private static final long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
+    /** This timeout is far longer than the time that a commit needs to reach a healthy follower. */
+    private static final long MAX_LOG_LAG_NANOS = 1_000_000_000L;
+
     private static final long CONNECTION_TIMEOUT_NANOS = 30_000_000_000L;
 
     /** Above this many held bytes a connection is no longer read. */
@@ -66,6 +70,11 @@ public final class ReportReceiver {
     private Consumer<CommittedFlushes> flushObserver = _ -> {};
     private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
     private long nowNanos;
+
+    /** The first reported position that was ahead of the log since the log last reached this field. */
+    private LogPosition awaitedPosition = LogPosition.getDefaultInstance();
+
+    private long awaitedSinceNanos;
     private boolean isClosed;
 
     public ReportReceiver(
@@ -146,6 +155,11 @@ public final class ReportReceiver {
         }
     }
 
+    /** Returns whether the state lacks a position that a chunk server reported over {@link #MAX_LOG_LAG_NANOS} ago. */
+    public boolean isLogBehind() {
+        return isAhead(awaitedPosition) && nowNanos - awaitedSinceNanos > MAX_LOG_LAG_NANOS;
+    }
+
     /** Detects silent servers. The caller caps {@code elapsedNanos}, so that its own pause is not their silence. */
     public void advanceClock(long elapsedNanos) {
         nowNanos += elapsedNanos;
@@ -209,6 +223,10 @@ public final class ReportReceiver {
 
     private void checkPosition(ReportStream stream) {
         if (isAhead(stream.seenPosition)) {
+            if (!isAhead(awaitedPosition)) {
+                awaitedPosition = stream.seenPosition;
+                awaitedSinceNanos = nowNanos;
+            }
             listener.onPositionAhead(stream, stream.seenPosition);
         }
     }

@@ -15,7 +15,10 @@ import java.util.Deque;
  * declared dead or removed.
  */
 public final class ReportStream {
-    /** A chunk server tolerates 20 unanswered heartbeats, and in a large cluster they are most of all messages. */
+    /**
+     * Not every heartbeat is answered: a chunk server tolerates 20 unanswered ones, and in a large cluster the answers
+     * would be most of all messages.
+     */
     private static final int HEARTBEATS_PER_ANSWER = 4;
 
     final Connection<ReportCommand> connection;

@@ -42,10 +42,20 @@ final class ReportValidator {
         for (ReplicaReport report : message.getChanges().getReplicasList()) {
             if (report.getChunkIndex() < 0
                     || report.getState() == ReplicaState.REPLICA_STATE_UNSPECIFIED
-                    || report.getState() == ReplicaState.UNRECOGNIZED) {
-                return "a replica of file " + report.getFileId() + " has an invalid chunk_index or state";
+                    || report.getState() == ReplicaState.UNRECOGNIZED
+                    || report.getIsDuplicate()
+                    || !report.getDuplicates().getReplicasList().stream()
+                            .allMatch(duplicate -> isValidDuplicate(duplicate, report))) {
+                return "a replica of file " + report.getFileId() + " has an invalid chunk_index, state or duplicate";
             }
         }
         return null;
+    }
+
+    private static boolean isValidDuplicate(ReplicaReport duplicate, ReplicaReport primary) {
+        return duplicate.getIsDuplicate()
+                && duplicate.getFileId() == primary.getFileId()
+                && duplicate.getChunkIndex() == primary.getChunkIndex()
+                && (duplicate.getState() == ReplicaState.STALE || duplicate.getState() == ReplicaState.CORRUPT);
     }
 }

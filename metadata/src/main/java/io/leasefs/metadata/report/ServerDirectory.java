@@ -11,9 +11,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
@@ -21,7 +19,7 @@ public final class ServerDirectory {
     final SlotTable slots;
 
     private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
-    private final Set<ServerState> serversWithOfflineDisk = new LinkedHashSet<>();
+    private final OfflineDisks offlineDisks;
     private final ChunkServerTable registrations;
     private final long chunkSizeBytes;
 
@@ -31,7 +29,9 @@ public final class ServerDirectory {
     private @Nullable BitSet responsiveMemberSlots;
     private @Nullable Boolean hasSeveralDomains;
 
-    public ServerDirectory(ChunkServerTable registrations, long chunkSizeBytes, LocationStore store) {
+    public ServerDirectory(
+            ChunkServerTable registrations, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
+        this.offlineDisks = new OfflineDisks(offlineDiskTimeout);
         this.slots = store.slots;
         this.registrations = registrations;
         this.chunkSizeBytes = chunkSizeBytes;
@@ -62,14 +62,8 @@ public final class ServerDirectory {
         return chunkSizeBytes;
     }
 
-    public Collection<ServerState> getServersWithOfflineDisk() {
-        return Collections.unmodifiableCollection(serversWithOfflineDisk);
-    }
-
-    /** Returns whether a responsive server has a disk that has been out of service for less than {@code timeout}. */
-    public boolean hasRecentlyOfflineDisk(Duration timeout) {
-        return serversWithOfflineDisk.stream()
-                .anyMatch(server -> server.isResponsive && server.usage.getDiskOfflineNanos() < timeout.toNanos());
+    public OfflineDisks getOfflineDisks() {
+        return offlineDisks;
     }
 
     public boolean hasSpace(ServerState server) {
@@ -160,11 +154,7 @@ public final class ServerDirectory {
         boolean hadSpace = hasSpace(server);
         server.usage = usage;
         server.assignedReplicaCount = 0;
-        if (usage.hasDiskOfflineNanos()) {
-            serversWithOfflineDisk.add(server);
-        } else {
-            serversWithOfflineDisk.remove(server);
-        }
+        offlineDisks.updateServer(server);
         if (hadSpace != hasSpace(server)) {
             invalidateCaches();
         }
@@ -201,7 +191,7 @@ public final class ServerDirectory {
             responsiveMemberSlots = null;
             if (server.streams.isEmpty()) {
                 iterator.remove();
-                serversWithOfflineDisk.remove(server);
+                offlineDisks.removeServer(server);
             }
         }
     }

@@ -22,6 +22,9 @@ public final class ServerState implements PlacementCandidate {
     int assignedReplicaCount;
     boolean isResponsive;
 
+    /** Whether a full report has shown the server with all its disks. */
+    boolean hasReportedAllDisks;
+
     /** While a worker applies a slice, no other message of this server is applied and no stream is retired. */
     boolean isSliceInFlight;
 
@@ -52,6 +55,7 @@ public final class ServerState implements PlacementCandidate {
         return readEndpoint;
     }
 
+    @Override
     public ServerUsage getUsage() {
         return usage;
     }
@@ -94,16 +98,6 @@ public final class ServerState implements PlacementCandidate {
     @Override
     public double getWriteLoad() {
         return WriteLoads.computeLoad(usage, assignedReplicaCount);
-    }
-
-    @Override
-    public boolean isSlow() {
-        return usage.getIsSlow();
-    }
-
-    @Override
-    public boolean isHung() {
-        return usage.getIsHung();
     }
 
     @Override

@@ -17,8 +17,8 @@ import java.util.TreeSet;
 final class SlicePuller {
     private static final int MAX_PULL_COUNT = 2048;
 
-    /** Bounds the slices in transit, because Raft's messages wait behind them on the I/O threads. */
-    private static final int MAX_UNANSWERED_COUNT = 256;
+    /** Bounds the slices in transit, because Raft's messages share the link with them. */
+    private static final int MAX_UNANSWERED_COUNT = 512;
 
     /** After this time an unfinished pull no longer counts, so that slow servers do not block the others. */
     private static final long PULL_TIMEOUT_NANOS = 2_000_000_000;

@@ -18,6 +18,11 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
         return report.getVersion();
     }
 
+    /** Returns whether the server has displaced this replica, and keeps it only until the leader deletes it. */
+    public boolean isDuplicate() {
+        return report.getIsDuplicate();
+    }
+
     /** Returns whether the replica had packets when it was reported. */
     public boolean hasData() {
         return getState() == ReplicaState.SEALED

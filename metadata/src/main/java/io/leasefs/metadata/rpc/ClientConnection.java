@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.ExtendedRequests;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -22,10 +23,13 @@ import java.util.function.Consumer;
 public final class ClientConnection implements ConnectionListener<MetadataRequest> {
     private static final int MAX_PENDING_CALLS = 4096;
 
-    /** Calls whose response may have hundreds of kilobytes. All that share a read barrier are answered at once. */
+    /**
+     * The limit on pending calls whose response may have hundreds of kilobytes. It is needed because all calls that
+     * share a read barrier are answered at once.
+     */
     private static final int MAX_RUNNING_PAGE_CALLS = 64;
 
-    /** Above the largest valid request: an allocation with every open chunk and thousands of suspects. */
+    /** This limit exceeds the largest valid request: an allocation with every open chunk and thousands of suspects. */
     private static final int MAX_REQUEST_BYTES = 64 << 10;
 
     private final Connection<MetadataResponse> connection;
@@ -57,7 +61,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     }
 
     @Override
-    public void onMessage(MetadataRequest request, ByteBuf payload) {
+    public void onMessage(MetadataRequest message, ByteBuf payload) {
+        MetadataRequest request = ExtendedRequests.unwrapRequest(message);
         long callId = request.getCallId();
         pendingCallCount++;
         if (request.getSerializedSize() > MAX_REQUEST_BYTES) {

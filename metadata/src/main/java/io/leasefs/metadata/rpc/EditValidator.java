@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Refuses the edits that are invalid in every state, so that they never reach the log. */
 final class EditValidator {
-    /** Above two paths of the greatest length, and above a seal for every open chunk. */
+    /** This limit exceeds two paths of the maximum length, and also a seal for every open chunk. */
     private static final int MAX_EDIT_BYTES = 16 << 10;
 
     private EditValidator() {}

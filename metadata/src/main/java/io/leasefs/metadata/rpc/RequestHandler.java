@@ -164,7 +164,10 @@ final class RequestHandler {
         }
     }
 
-    /** A writer retries after UNAVAILABLE and fails after NO_SPACE, which deleted files must not cause. */
+    /**
+     * A writer retries after UNAVAILABLE and fails after NO_SPACE. So the answer is UNAVAILABLE while purging the trash
+     * can still free space.
+     */
     private Pipeline choosePipeline(AllocatePipeline request) throws LeaseFsException {
         try {
             return storage.allocatePipeline(request);

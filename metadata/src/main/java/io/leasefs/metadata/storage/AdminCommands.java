@@ -129,6 +129,7 @@ public final class AdminCommands {
     }
 
     private void declareSilentServersDead(Consumer<MetadataResponse> callback) {
+        scope.directory().getOfflineDisks().endWaits();
         List<ChunkServerRecord> silentServers = scope.state().getChunkServers().getServers().stream()
                 .filter(server -> !server.getIsDead() && !isResponsive(server))
                 .toList();

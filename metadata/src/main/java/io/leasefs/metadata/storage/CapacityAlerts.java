@@ -23,7 +23,7 @@ final class CapacityAlerts {
                     "disk_failed",
                     "These disks are out of service: " + joinNames(failedDisks) + ".",
                     "A disk that returns is taken back, and otherwise its replicas are replaced after the dead-server"
-                            + " timeout. Mount each disk, or replace it and restart its server with"
+                            + " timeout or `leasefs admin declare-dead`. Mount each disk, or replace it and restart its server with"
                             + " `leasefs chunk-server --format`."));
         }
         List<String> hungDisks = listDisks(status, ChunkServerStatus::getHungDisksList);

@@ -73,6 +73,7 @@ public final class LocationReader {
                     replicas.getReplicas(new ChunkId(file.id(), chunk.getChunkIndex())).trackedReplicas().stream()
                             .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
                             .map(TrackedReplica::stream)
+                            .distinct()
                             .filter(stream -> chunk.getMemberStorageIdsList().contains(stream.getStorageId()))
                             .toList());
         }

@@ -26,10 +26,11 @@ final class PipelineAllocator {
     Pipeline allocatePipeline(AllocatePipeline request, long wallClockMillis, RandomGenerator random)
             throws LeaseFsException {
         if (request.getOpenPipelinesCount() > Protocols.MAX_OPEN_CHUNKS
-                || request.getSuspectStorageIdsCount() > MAX_SUSPECT_COUNT) {
+                || Math.max(request.getSuspectStorageIdsCount(), request.getSilentStorageIdsCount())
+                        > MAX_SUSPECT_COUNT) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT,
-                    "an allocation names at most %d open_pipelines and %d suspect_storage_ids",
+                    "an allocation names at most %d open_pipelines and %d suspect_storage_ids or silent_storage_ids",
                     Protocols.MAX_OPEN_CHUNKS,
                     MAX_SUSPECT_COUNT);
         }

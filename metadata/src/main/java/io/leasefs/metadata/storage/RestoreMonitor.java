@@ -13,7 +13,7 @@ import java.util.List;
  * Returns a state that was restored from a backup to service.
  *
  * <p>Invariant: such a state issues no id until its generation is above all that the chunk servers have seen. The
- * backup's own generation is no guide, because the same backup may have been restored before.
+ * backup's own generation does not bound those, because the same backup may have been restored before.
  */
 final class RestoreMonitor {
     private final LeaderScope scope;

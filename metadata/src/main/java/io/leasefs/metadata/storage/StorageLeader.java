@@ -74,7 +74,7 @@ public final class StorageLeader implements ReportListener {
                 context::proposeEdit);
         monitor = new ServerMonitor(scope, settings);
         copies = new CopyScheduler(scope);
-        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies, settings.deadServerTimeout());
+        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);

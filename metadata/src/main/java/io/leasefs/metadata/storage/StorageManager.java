@@ -73,7 +73,8 @@ public final class StorageManager {
         this.loop = loop;
         this.settings = settings;
         this.state = state;
-        directory = new ServerDirectory(state.getChunkServers(), settings.chunkSizeBytes(), locations);
+        directory = new ServerDirectory(
+                state.getChunkServers(), settings.chunkSizeBytes(), settings.deadServerTimeout(), locations);
         replicas = new ReplicaIndex(state, directory, locations);
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
@@ -101,7 +102,7 @@ public final class StorageManager {
         return receiver.acceptConnection(connection);
     }
 
-    /** Has each chunk server told of the membership that {@code source} returns, and of its changes. */
+    /** Informs each chunk server of the membership that {@code source} returns, and of its changes. */
     public void announceMembership(Supplier<Membership> source) {
         receiver.setMembershipSource(source);
     }
@@ -162,6 +163,11 @@ public final class StorageManager {
     /** Returns null while a chunk server has not reported. */
     public @Nullable ClusterSpace measureSpace() {
         return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes());
+    }
+
+    /** See {@link ReportReceiver#isLogBehind}. */
+    public boolean isLogBehind() {
+        return receiver.isLogBehind();
     }
 
     public int countReportedServers() {

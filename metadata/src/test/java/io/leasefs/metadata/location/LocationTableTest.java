@@ -85,6 +85,31 @@ class LocationTableTest {
     }
 
     @Test
+    void sliceReplacesEarlierSlotOfItsServerAndRepeatsNoReplicaOfItsOnlySlot() throws IOException {
+        // Above 63 a chunk index takes two bytes.
+        int chunkCount = 200;
+        FileInode file = addFile("/file", chunkCount);
+        var writer = new SliceWriter();
+        IntStream.range(0, chunkCount).forEach(index -> writer.addReplica(file.id(), index, file.epoch()));
+        SealedSlice slice = writer.buildSlice(true);
+        // These four slots are the only ones of their servers.
+        slotOwners[2] = 1;
+        slotOwners[3] = 2;
+        slotOwners[4] = 3;
+        slotOwners[5] = 4;
+
+        for (int slot : new int[] {2, 1, 1 + SERVER_COUNT, 3, 4, 5}) {
+            assertThat(applySlice(slice, slot).digestChange).isNotZero();
+            assertThat(applySlice(slice, 2).digestChange).isZero();
+        }
+
+        for (int index = 0; index < chunkCount; index++) {
+            assertThat(listSlots(new ChunkId(file.id(), index)))
+                    .containsExactlyInAnyOrder(2, 1 + SERVER_COUNT, 3, 4, 5);
+        }
+    }
+
+    @Test
     void keepsDeletedFileUntilItsLastReplicaIsRemoved() throws IOException {
         FileInode file = addFile("/file", 2);
         var chunkId = new ChunkId(file.id(), 1);

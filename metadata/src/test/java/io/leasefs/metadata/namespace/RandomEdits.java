@@ -95,7 +95,7 @@ public final class RandomEdits {
             case 0 -> edit.setJoinFileId(perturbValue(file.id()));
             case 1 -> edit.setInterruptedFileId(perturbValue(file.id()));
             case 2 -> edit.setDismiss(true);
-            case 3 -> edit.getClaimBuilder().setModeValue(random.nextInt(5)).setRecorderId(recorderId);
+            case 3 -> edit.getClaimBuilder().setModeValue(random.nextInt(6)).setRecorderId(recorderId);
             default -> {
                 EditRequest.Builder request = driver.createFileRequest(generatePath());
                 request.getCreateBuilder()

@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlacerTest {
@@ -29,6 +30,32 @@ class ReplicaPlacerTest {
             assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
                     .extracting(Server::getFailureDomain)
                     .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void usesPreferredServersThatAreKnownAndNotSuspects() {
+        List<Server> servers = createServers(60, index -> "rack-" + index % 10);
+        var request = AllocatePipeline.newBuilder().addAllPreferredStorageIds(List.of(7L, 8L, 9L));
+
+        assertThat(placePipeline(servers, request)).isEqualTo(servers.subList(6, 9));
+        assertThat(placePipeline(servers, request.addSuspectStorageIds(8).setPreferredStorageIds(2, 999)))
+                .startsWith(servers.get(6))
+                .doesNotContain(servers.get(7))
+                .hasSize(3);
+    }
+
+    /** With three domains, avoiding one puts two replicas into another. A single silent server does not justify that. */
+    @ParameterizedTest
+    @CsvSource({"6, 1, 0", "3, 1, 1", "3, 2, 0"})
+    void avoidsDomainOfSilentServers(int domainCount, int silentCount, int expectedMemberCount) {
+        List<Server> servers = createServers(24, index -> "rack-" + index % domainCount);
+        List<Long> silentIds = List.of(1L, 1L + domainCount).subList(0, silentCount);
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, AllocatePipeline.newBuilder().addAllSilentStorageIds(silentIds)))
+                    .filteredOn(server -> server.domain.equals("rack-0"))
+                    .hasSize(expectedMemberCount);
         }
     }
 
@@ -256,13 +283,8 @@ class ReplicaPlacerTest {
         }
 
         @Override
-        public boolean isSlow() {
-            return usage.getIsSlow();
-        }
-
-        @Override
-        public boolean isHung() {
-            return usage.getIsHung();
+        public ServerUsage getUsage() {
+            return usage;
         }
 
         @Override

@@ -26,6 +26,7 @@ import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class ChunkReconcilerTest {
     private final StateDriver driver = new StateDriver();
     private final LocationStore locations = new LocationStore();
     private final ServerDirectory directory =
-            new ServerDirectory(driver.getState().getChunkServers(), CHUNK_BYTES, locations);
+            new ServerDirectory(driver.getState().getChunkServers(), CHUNK_BYTES, Duration.ZERO, locations);
     private final ReplicaIndex replicas = new ReplicaIndex(driver.getState(), directory, locations);
     private final ReportReceiver receiver = new ReportReceiver(loop, loop, driver.getState(), directory, replicas);
 

@@ -43,7 +43,6 @@ final class FuseCallbacks {
     private static final MemoryLayout CONNECTION_INFO =
             ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(7, JAVA_INT));
     private static final int CONNECTION_CAPABILITIES_OFFSET = 24;
-    private static final int ASYNC_READ_CAPABILITY = 1;
     private static final int ASYNC_DIRECT_IO_CAPABILITY = 1 << 15;
 
     private interface Reply {
@@ -91,10 +90,10 @@ final class FuseCallbacks {
         }
     }
 
-    /** The client reads ahead itself, and needs the reads of a handle in their order to do so. */
+    /** Keeps the direct reads of a handle in order, because a backward seek discards the client's read-ahead. */
     void initializeConnection(long userData, MemorySegment connection) {
         int capabilities = connection.get(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET);
-        capabilities &= ~(ASYNC_READ_CAPABILITY | ASYNC_DIRECT_IO_CAPABILITY);
+        capabilities &= ~ASYNC_DIRECT_IO_CAPABILITY;
         connection.set(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET, capabilities);
     }
 

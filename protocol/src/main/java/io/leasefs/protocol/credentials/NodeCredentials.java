@@ -17,7 +17,6 @@ import io.leasefs.protocol.transport.TransportSecurity;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,7 +155,10 @@ public final class NodeCredentials {
         return deriveSecret(rootTokenHash, "heartbeat");
     }
 
-    /** Returns the secret with which the status page reads its data. A new monitoring token ends it. Not for a gateway. */
+    /**
+     * Returns the secret with which the status page reads its data. Replacing the monitoring token invalidates it. Not
+     * available to a gateway.
+     */
     public String derivePageTicket() {
         return HexFormat.of()
                 .formatHex(deriveSecret(clusterKey.revealBytes().concat(monitoringTokenHash), "status page")
@@ -178,8 +180,9 @@ public final class NodeCredentials {
         if (identity == null) {
             return null;
         }
-        File file = identity.file().toFile();
-        return ((JdkSslContext) SslContextBuilder.forServer(file, file)
+        return ((JdkSslContext) SslContextBuilder.forServer(
+                                Certificates.readPrivateKey(identity.file()),
+                                Certificates.readCertificates(identity.file()))
                         .sslProvider(SslProvider.JDK)
                         .build())
                 .context();

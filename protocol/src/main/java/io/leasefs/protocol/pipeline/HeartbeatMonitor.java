@@ -6,7 +6,10 @@ import java.time.Duration;
 
 /** Sends heartbeats on an otherwise idle connection and detects a silent peer. Confined to one loop. */
 public final class HeartbeatMonitor {
-    /** Above the usual flush interval, so that only the connections of reserved chunks carry heartbeats. */
+    /**
+     * The heartbeat interval is longer than the usual flush interval, so that only the connections of reserved chunks
+     * carry heartbeats.
+     */
     public static final Duration PIPELINE_HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
     public static final Duration PIPELINE_SILENCE_TIMEOUT = Duration.ofSeconds(4);
@@ -79,7 +82,7 @@ public final class HeartbeatMonitor {
         long stepNanos = clock.advanceClock();
         silenceNanos = hasReceived ? 0 : silenceNanos + stepNanos;
         hasReceived = false;
-        // Ticks are rounded, so the nearest one counts.
+        // Tick times are rounded, so a heartbeat is sent at the tick that is nearest to its due time.
         if (silenceNanos > timeoutNanos - tickNanos / 2) {
             silenceHandler.run();
             return;

@@ -63,7 +63,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
             isProbeUnanswered = true;
             probeNanos = loop.getNanoTime();
         }
-        // Probes have no window, so they must not lengthen a full send queue.
+        // No flow control window limits probes, so none is added to a full send queue.
         if (!connection.isWritable()) {
             return false;
         }
@@ -76,7 +76,10 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         return true;
     }
 
-    /** Any message from the peer counts as the answer to a probe, because the real one may be queued behind data. */
+    /**
+     * Any message from the peer counts as the answer to a probe, because the probe's own answer may be queued behind
+     * data.
+     */
     long getSilenceNanos() {
         return isProbeUnanswered ? loop.getNanoTime() - probeNanos : 0;
     }
@@ -132,7 +135,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     public void onClose(Failure cause) {
         disconnect();
         for (PipelineStream stream : List.copyOf(streams.values())) {
-            // The listener of an earlier stream may have closed this one.
+            // The listener of an earlier stream may have closed this stream.
             if (removeStream(stream)) {
                 stream.handleFailure(cause.toBuilder()
                         .setSuspectStorageId(stream.peerStorageId)

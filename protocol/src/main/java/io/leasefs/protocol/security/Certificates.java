@@ -6,11 +6,16 @@ import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -21,7 +26,29 @@ public final class Certificates {
     private static final Pattern CERTIFICATE_BLOCK =
             Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
+    private static final Pattern KEY_BLOCK =
+            Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+
     private Certificates() {}
+
+    /**
+     * Returns the PKCS #8 key in a PEM file, which belongs to the file's first certificate. Netty's reader would load
+     * Bouncy Castle, which takes a third of a node's start-up time.
+     */
+    public static PrivateKey readPrivateKey(Path file) throws ConfigException {
+        Matcher block = KEY_BLOCK.matcher(PropertiesFile.readText(file));
+        if (!block.find()) {
+            throw new ConfigException(file + ": expected a PKCS #8 private key in PEM format");
+        }
+        try {
+            return KeyFactory.getInstance(
+                            readCertificates(file).get(0).getPublicKey().getAlgorithm())
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
+        } catch (GeneralSecurityException | IllegalArgumentException error) {
+            throw new ConfigException(file + ": invalid private key: " + error.getMessage());
+        }
+    }
 
     /** Returns the certificates of a PEM file, which must hold at least one. */
     public static List<X509Certificate> readCertificates(Path file) throws ConfigException {

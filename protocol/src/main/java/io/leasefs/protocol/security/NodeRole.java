@@ -8,7 +8,10 @@ public enum NodeRole {
     CHUNK_SERVER,
     GATEWAY;
 
-    /** Under a reserved top-level domain, so that no real host name is also the name of a role. */
+    /**
+     * The DNS names of roles lie under a reserved top-level domain, so that no real host name is also the name of a
+     * role.
+     */
     public static final String DNS_SUFFIX = ".leasefs.invalid";
 
     /** Returns the name that a certificate of this role holds, and that peers verify in place of a host name. */

@@ -92,7 +92,7 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
             }
             boolean isRejected = status.getCode() == HandshakeInterceptor.REJECTION_CODE
                     || status.getCode() == Status.Code.UNIMPLEMENTED;
-            // That is all that a plaintext client sees of a server with TLS.
+            // This error is the only symptom that a plaintext client gets from a server with TLS.
             boolean isClosedBeforeSettings =
                     !hasTls && !isEstablished && !(status.getCause() instanceof ConnectException);
             String problem = status.getCause() != null

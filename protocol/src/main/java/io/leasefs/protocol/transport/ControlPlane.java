@@ -53,7 +53,7 @@ final class ControlPlane implements AutoCloseable {
 
     private static final int CLIENT_DELIVERY_TIMEOUT_MILLIS = 5_000;
 
-    /** Longer, because a chunk server's next connection starts with a full report. */
+    /** Longer than a client's timeout, because a chunk server's next connection must start with a full report. */
     private static final int NODE_DELIVERY_TIMEOUT_MILLIS = 10_000;
 
     private final HandshakeInterceptor handshakeInterceptor;
@@ -112,7 +112,8 @@ final class ControlPlane implements AutoCloseable {
                         peerGroup));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
                 .channelFactory(() -> PeerSocketRouter.classifySockets(unauthenticatedSockets.createServerChannel()))
-                // A thread that also performs handshakes accepts sockets no faster than they are served.
+                // The accepting thread also performs TLS handshakes, so it accepts sockets no faster than the server
+                // can complete their handshakes.
                 .bossEventLoopGroup(ioGroup)
                 .workerEventLoopGroup(ioGroup)
                 .withOption(ChannelOption.SO_REUSEADDR, true)

@@ -32,10 +32,10 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     private static final int PREFIX_BYTES = 8;
     private static final int HEADER_BUFFER_BYTES = 1024;
 
-    /** Above every request that carries a grant. */
+    /** The limit on a frame before authentication, which exceeds the size of every request that carries a grant. */
     private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
 
-    /** Bounds the refusals that wait in the send queue of a peer that does not read. */
+    /** Bounds the error responses that wait in the send queue of a peer that does not read. */
     private static final int MAX_UNAUTHENTICATED_FRAME_COUNT = 256;
 
     private final Channel channel;

@@ -9,6 +9,7 @@ import io.leasefs.protocol.security.NodeRole;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
@@ -17,6 +18,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FileRegion;
 import io.netty.channel.MessageSizeEstimator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -34,12 +36,19 @@ final class DataPlane implements AutoCloseable {
     private static final WriteBufferWaterMark WATERMARKS =
             new WriteBufferWaterMark(Sockets.HIGH_WATERMARK_BYTES / 2, Sockets.HIGH_WATERMARK_BYTES);
 
-    /** For the incomplete frames of accepted connections. The JVM's limit of direct memory is that of its heap. */
+    /**
+     * The memory budget for the incomplete frames of accepted connections. The JVM's limit of direct memory is that of
+     * its heap.
+     */
     static final long FRAME_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-    /** Netty's default counts a file region as nothing, which would leave the send queue unbounded. */
+    /** Netty's default counts a file region as 0 bytes, which would leave the send queue unbounded. */
     private static final MessageSizeEstimator SIZE_ESTIMATOR = () -> message ->
             message instanceof FileRegion region ? (int) region.count() : ((ByteBuf) message).readableBytes();
+
+    /** Socket reads grow to twice Netty's default, which is the largest buffer that a server's threads cache. */
+    private static final RecvByteBufAllocator TLS_RECEIVE_ALLOCATOR =
+            new AdaptiveRecvByteBufAllocator(64, 2048, 128 << 10).maxMessagesPerRead(8);
 
     private final SharedByteBudget frameBudget = new SharedByteBudget(FRAME_BUDGET_BYTES);
     private final String clusterId;
@@ -139,7 +148,7 @@ final class DataPlane implements AutoCloseable {
     private SocketChannel createChannel(NettyEventLoop loop) throws IOException {
         try {
             SocketChannel channel = security.createClientChannel();
-            // Registration completes before it returns, because this is the loop's thread.
+            // The registration completes within this call, because this is the loop's thread.
             Throwable registrationError = loop.getIoLoop().register(channel).cause();
             if (registrationError != null) {
                 throw new IOException("cannot register a socket: " + registrationError, registrationError);
@@ -166,6 +175,10 @@ final class DataPlane implements AutoCloseable {
         if (tlsHandler == null) {
             channel.config().setRecvByteBufAllocator(receiveBuffer);
         } else {
+            // By default each TLS record of 16 KiB gets its own buffer and write. journal/tls-cpu.md has the
+            // measurements.
+            tlsHandler.setWrapDataSize(0);
+            channel.config().setRecvByteBufAllocator(TLS_RECEIVE_ALLOCATOR);
             channel.pipeline().addLast(tlsHandler);
         }
         channels.add(channel);

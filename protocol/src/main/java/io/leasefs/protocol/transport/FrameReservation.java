@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * from the frame's prefix, so without a charge eight bytes per connection could exhaust the server's memory.
  */
 final class FrameReservation {
-    /** Holds a full packet, so that small flushes are never refused. */
+    /** A frame of up to this size is not charged. It exceeds a full packet, so that small flushes are never refused. */
     static final int UNCHARGED_FRAME_BYTES = 80 << 10;
 
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);

@@ -7,7 +7,10 @@ import io.grpc.netty.NettyChannelBuilder;
 final class GrpcInternals {
     private GrpcInternals() {}
 
-    /** Otherwise each channel searches every jar for OpenCensus, which is over a third of the cost of a connection attempt. */
+    /**
+     * Disables statistics and tracing. Otherwise each channel searches every jar for OpenCensus, which is over a third
+     * of the cost of a connection attempt.
+     */
     static void disableCensus(NettyChannelBuilder builder) {
         InternalNettyChannelBuilder.setStatsEnabled(builder, false);
         InternalNettyChannelBuilder.setTracingEnabled(builder, false);

@@ -47,7 +47,7 @@ final class HostResolver implements AutoCloseable {
         executor.allowCoreThreadTimeOut(true);
     }
 
-    /** Records where {@code host} is. Any answer of the name service, earlier or later, takes precedence. */
+    /** Records the IP address of {@code host}. Any answer of the name service, earlier or later, takes precedence. */
     void addFallback(String host, InetAddress address) {
         knownAddresses.putIfAbsent(host, address);
     }

@@ -18,8 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The gRPC message of a control connection: up to {@link #MAX_MESSAGE_COUNT} protobuf messages, each after its
- * length as a varint. Batching pays gRPC's framing, flow control and thread hop once per loop iteration.
+ * The gRPC message of a control connection: up to {@link #MAX_MESSAGE_COUNT} protobuf messages, each after its length
+ * as a varint. With batches, the cost of gRPC's framing, flow control and thread switch occurs only once per loop
+ * iteration.
  */
 final class MessageBatches implements MethodDescriptor.Marshaller<byte[]> {
     static final String SERVICE_NAME = "leasefs.Control";

@@ -19,8 +19,8 @@ import java.util.concurrent.ThreadFactory;
  * Gives the sockets between metadata servers their own I/O thread, although they share a port with all others. Behind
  * the TLS handshakes of thousands of clients, a Raft heartbeat would wait for longer than the election timeout.
  *
- * <p>A peer sends {@link #MARKER} before anything else. The accepting thread keeps each socket until its first byte, and
- * only then passes it to gRPC. The marker selects a thread and grants nothing.
+ * <p>A peer sends {@link #MARKER} before anything else. The accepting thread keeps each socket until its first byte,
+ * and only then passes it to gRPC. The marker only selects a thread; it does not authenticate the peer.
  */
 final class PeerSocketRouter {
     /** Neither a TLS record nor the HTTP/2 preface starts with it. */
@@ -99,7 +99,7 @@ final class PeerSocketRouter {
             }
         }
 
-        /** The second registration is the server's, and adds gRPC's handlers. */
+        /** The server registers the channel a second time, which adds gRPC's handlers. */
         @Override
         public void channelRegistered(ChannelHandlerContext context) {
             context.fireChannelRegistered();

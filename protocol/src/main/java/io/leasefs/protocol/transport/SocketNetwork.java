@@ -116,7 +116,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             InetAddress fallback = InetAddress.getByAddress(ipAddress.toByteArray());
             findHostName(address).ifPresent(host -> resolver.addFallback(host, fallback));
         } catch (UnknownHostException error) {
-            // It has neither 4 nor 16 bytes, so the name service stays the only source.
+            // The IP address has neither 4 nor 16 bytes, so it is ignored, and only the name service resolves the host.
         }
     }
 

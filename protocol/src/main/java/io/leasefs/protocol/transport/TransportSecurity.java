@@ -3,6 +3,7 @@ package io.leasefs.protocol.transport;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.grpc.netty.GrpcSslContexts;
+import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.NodeRole;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.security.MessageDigest;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -60,13 +62,13 @@ public final class TransportSecurity {
 
     /** Returns the security of a node whose private key and certificate are in the PEM file {@code identityFile}. */
     public static TransportSecurity createTlsNode(List<X509Certificate> authorities, File identityFile)
-            throws SSLException {
+            throws SSLException, ConfigException {
+        PrivateKey key = Certificates.readPrivateKey(identityFile.toPath());
+        List<X509Certificate> chain = Certificates.readCertificates(identityFile.toPath());
         return new TransportSecurity(
-                buildContext(createClientBuilder().keyManager(identityFile, identityFile), authorities),
+                buildContext(createClientBuilder().keyManager(key, chain), authorities),
                 // Clients share the nodes' ports, and present tokens instead of certificates.
-                buildContext(
-                        SslContextBuilder.forServer(identityFile, identityFile).clientAuth(ClientAuth.OPTIONAL),
-                        authorities),
+                buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.OPTIONAL), authorities),
                 ByteString.EMPTY);
     }
 

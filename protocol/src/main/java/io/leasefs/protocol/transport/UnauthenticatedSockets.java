@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class UnauthenticatedSockets {
     static final int MAX_SOCKET_COUNT = 2048;
 
-    /** Above a TLS handshake and the first batch of requests. Reading pauses here, until the peer is authenticated. */
+    /**
+     * This many bytes exceed a TLS handshake and the first batch of requests. After them, reading pauses until the peer
+     * is authenticated.
+     */
     private static final int MAX_SOCKET_BYTES = 256 << 10;
 
     private static final long MAX_TOTAL_BYTES = 32 << 20;

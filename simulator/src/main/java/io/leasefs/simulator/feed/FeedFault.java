@@ -7,6 +7,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The faults of a {@link FeedSimulation}. None of them ends, unless it says so. */
 enum FeedFault {
@@ -21,6 +22,8 @@ enum FeedFault {
     PACKET_LOSS,
     ROLL_OVER,
     ROLL_OVER_LEADER_PAUSED,
+    ROLL_OVER_SERVER_PAUSED,
+    ROLL_OVER_RACK_CUT_OFF,
     NO_LEADER,
     /** All chunk servers are killed, and start 3 s later. Waits count from that start. */
     ALL_RESTARTED;
@@ -37,22 +40,25 @@ enum FeedFault {
     }
 
     boolean rollsOver() {
-        return this == ROLL_OVER || this == ROLL_OVER_LEADER_PAUSED;
+        return name().startsWith(ROLL_OVER.name());
     }
 
-    void injectFault(SimulatedCluster cluster) {
+    /** Injects the fault, which hits {@code server} or its rack if it has such a target. */
+    void injectFault(SimulatedCluster cluster, SimulatedChunkServer server) {
         List<SimulatedChunkServer> servers = cluster.getChunkServers();
-        SimulatedChunkServer server = servers.getFirst();
+
         switch (this) {
             case NONE, ROLL_OVER -> {}
             case SERVER_KILLED -> server.crashProcess();
-            case SERVER_PAUSED -> server.pauseProcess();
-            case RACK_CUT_OFF ->
+            case SERVER_PAUSED, ROLL_OVER_SERVER_PAUSED -> server.pauseProcess();
+            case RACK_CUT_OFF, ROLL_OVER_RACK_CUT_OFF ->
                 servers.stream()
                         .filter(other -> other.getFailureDomain().equals(server.getFailureDomain()))
                         .forEach(cluster::isolateNode);
             case SLOW_DISK, TWO_SLOW_DISKS ->
-                servers.subList(0, this == SLOW_DISK ? 1 : 2)
+                Stream.concat(Stream.of(server), servers.stream())
+                        .distinct()
+                        .limit(this == SLOW_DISK ? 1 : 2)
                         .forEach(slowServer -> slowServer
                                 .getDisks()
                                 .getFirst()

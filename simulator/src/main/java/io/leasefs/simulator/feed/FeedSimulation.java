@@ -22,7 +22,12 @@ final class FeedSimulation {
     static final Duration SYNC_TIME = Duration.ofMillis(20);
 
     private static final int SCALE = 256;
-    private static final int CHUNK_BYTES = (64 << 20) / SCALE;
+    private static final int CHUNK_BYTES = 64 << 20;
+    private static final int FRAMES_PER_FLUSH = 25;
+    private static final double LINK_BYTES_PER_SECOND = 45e6;
+    private static final Duration CAPPED_SYNC_TIME = Duration.ofMillis(3);
+    private static final long MAX_STALL_NANOS = 150_000_000;
+    private static final long STALL_INTERVAL_NANOS = 800_000_000;
     private static final double FEEDS_PER_SERVER = 3.6;
     private static final Duration WARM_UP = Duration.ofSeconds(15);
 
@@ -35,6 +40,20 @@ final class FeedSimulation {
     private static final double[] RATES = {0.3, 1, 2, 4, 8, 15, 25, 50, 100};
 
     private static final int[] RATE_PERCENTILES = {8, 20, 38, 60, 82, 92, 96, 99, 100};
+
+    /**
+     * The cluster and its load.
+     *
+     * @param hasVirtualMachines whether disks are token buckets, which are fast but stall often, and the network has delays and stalls
+     * @param isBurst whether a feed writes each second's bytes at once
+     * @param hasOnlyFastestFeed whether the load is one feed of 100 Mbit/s at full size, on links whose bytes take time
+     */
+    record Options(
+            int serverCount,
+            double loadFactor,
+            boolean hasVirtualMachines,
+            boolean isBurst,
+            boolean hasOnlyFastestFeed) {}
 
     /** What happened from the start of the fault. Sums over runs are formed with {@link #addResult}. */
     static final class Result {
@@ -62,47 +81,74 @@ final class FeedSimulation {
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
+    private final Options options;
+    private final int scale;
     private final Result result = new Result();
     private long startNanos = Long.MAX_VALUE;
 
-    private FeedSimulation(long seed, int serverCount) {
+    private FeedSimulation(long seed, Options options) {
+        this.options = options;
+        scale = options.hasOnlyFastestFeed ? 1 : SCALE;
         var settings = new MetadataSettings(
-                CHUNK_BYTES, Duration.ofSeconds(30), Duration.ofSeconds(300), Duration.ofSeconds(600));
+                CHUNK_BYTES / scale, Duration.ofSeconds(30), Duration.ofSeconds(300), Duration.ofSeconds(600));
         cluster = SimulatedCluster.startCluster(
                 seed,
                 ClusterOptions.DEFAULT
-                        .withServerCounts(3, serverCount)
+                        .withServerCounts(3, options.serverCount)
                         .withLayout(1, 6)
                         .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings()));
         scheduler = cluster.getScheduler();
     }
 
-    static Result runSimulation(long seed, int serverCount, double loadFactor, FeedFault fault) {
-        return new FeedSimulation(seed, serverCount)
-                .runFeeds((int) (serverCount * FEEDS_PER_SERVER * loadFactor), fault);
+    static Result runSimulation(long seed, Options options, FeedFault fault) {
+        int feedCount =
+                options.hasOnlyFastestFeed ? 1 : (int) (options.serverCount * FEEDS_PER_SERVER * options.loadFactor);
+        return new FeedSimulation(seed, options).runFeeds(feedCount, fault);
     }
 
     private Result runFeeds(int feedCount, FeedFault fault) {
         cluster.getLogGroup().setMaxCommitDelay(SYNC_TIME);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            server.getDisks().getFirst().setServiceTime(SYNC_TIME);
-            scheduleRead(server.getDisks().getFirst());
+            SimulatedDisk disk = server.getDisks().getFirst();
+            disk.setServiceTime(options.hasVirtualMachines ? CAPPED_SYNC_TIME : SYNC_TIME);
+            if (options.hasVirtualMachines) {
+                scheduleStall(disk);
+            } else {
+                scheduleRead(disk);
+            }
+        }
+        if (options.hasVirtualMachines) {
+            cluster.getNetwork().setLatency(Duration.ofNanos(1_000_000), Duration.ofNanos(1_600_000));
+            cluster.getNetwork().setStalls(0.002, Duration.ofMillis(100));
         }
         cluster.getLogGroup().setImageInterval(Integer.MAX_VALUE);
         var feeds = new ArrayList<SimulatedFeed>();
         for (int index = 0; index < feedCount; index++) {
-            int bytesPerSecond = computeBytesPerSecond((index + 0.5) / feedCount);
+            int bytesPerSecond = computeBytesPerSecond(options.hasOnlyFastestFeed ? 0.999 : (index + 0.5) / feedCount);
             result.writtenBytes += bytesPerSecond * fault.getDuration().toSeconds();
             var feed = new SimulatedFeed(
-                    scheduler, cluster.createClient().getAsyncClient(), "/" + index, bytesPerSecond, this::recordFlush);
-            int prefillBytes = scheduler.getRandom().nextInt(CHUNK_BYTES);
+                    scheduler,
+                    cluster.createClient().getAsyncClient(),
+                    "/" + index,
+                    bytesPerSecond,
+                    options.isBurst ? 1 : FRAMES_PER_FLUSH,
+                    this::recordFlush);
+            int prefillBytes =
+                    options.hasOnlyFastestFeed ? 0 : scheduler.getRandom().nextInt(CHUNK_BYTES / scale);
             scheduler.schedule(scheduler.getRandom().nextLong(1_000_000_000), () -> feed.startFrames(prefillBytes));
             feeds.add(feed);
         }
-        cluster.runFor(WARM_UP);
+        if (options.hasOnlyFastestFeed) {
+            cluster.getNetwork().getHosts().forEach(host -> host.setLinkRate(LINK_BYTES_PER_SECOND));
+        }
+        cluster.runFor(options.hasOnlyFastestFeed ? WARM_UP.dividedBy(3) : WARM_UP);
         startNanos = scheduler.getNanoTime() + fault.getOutage().toNanos();
         cluster.getNetwork().observeSends(this::recordMessage);
-        fault.injectFault(cluster);
+        fault.injectFault(
+                cluster,
+                options.hasOnlyFastestFeed
+                        ? cluster.getPipeline("/0").getLast()
+                        : cluster.getChunkServers().getFirst());
         if (fault.rollsOver()) {
             feeds.forEach(SimulatedFeed::requestRollOver);
         }
@@ -112,18 +158,26 @@ final class FeedSimulation {
         return result;
     }
 
-    private static int computeBytesPerSecond(double quantile) {
+    private int computeBytesPerSecond(double quantile) {
         int index = 0;
         while (100 * quantile >= RATE_PERCENTILES[index]) {
             index++;
         }
-        return (int) (RATES[index] * 1e6 / 8 / SCALE);
+        return (int) (RATES[index] * 1e6 / 8 / scale);
     }
 
     private void scheduleRead(SimulatedDisk disk) {
         long delayNanos = (long) (scheduler.getRandom().nextExponential() * (READ_INTERVAL_NANOS - READ_NANOS));
         scheduler.schedule(
                 delayNanos, () -> scheduler.schedule(disk.occupyDevice(READ_NANOS), () -> scheduleRead(disk)));
+    }
+
+    private void scheduleStall(SimulatedDisk disk) {
+        long delayNanos = (long) (scheduler.getRandom().nextExponential() * STALL_INTERVAL_NANOS);
+        scheduler.schedule(
+                delayNanos,
+                () -> scheduler.schedule(
+                        disk.occupyDevice(scheduler.getRandom().nextLong(MAX_STALL_NANOS)), () -> scheduleStall(disk)));
     }
 
     private void recordFlush(long dueNanos) {

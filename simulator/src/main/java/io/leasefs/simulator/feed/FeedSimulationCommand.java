@@ -25,6 +25,21 @@ public final class FeedSimulationCommand implements Runnable {
     @Option(names = "--load", paramLabel = "FACTOR", description = "The feeds, as a multiple of 3.6 per server.")
     private double loadFactor = 1;
 
+    @Option(
+            names = "--virtual-machines",
+            description =
+                    "Model syncs of 3 ms with stalls of up to 150 ms, and hops of 1.3 ms with stalls of up to 100 ms.")
+    private boolean hasVirtualMachines;
+
+    @Option(names = "--burst", description = "Write each second's bytes at once.")
+    private boolean isBurst;
+
+    @Option(
+            names = "--fastest-feed",
+            description =
+                    "Run one feed of 100 Mbit/s at full size, on links of 45 MB/s. Each concurrent seed needs 5 GB of heap.")
+    private boolean hasOnlyFastestFeed;
+
     @Parameters(paramLabel = "FAULT", description = "Any of: ${COMPLETION-CANDIDATES}")
     private List<FeedFault> faults = List.of(FeedFault.values());
 
@@ -43,11 +58,13 @@ public final class FeedSimulationCommand implements Runnable {
         System.out.printf(
                 "%-24s %7s %7s %9s %8s %8s %14s %13s%n",
                 "fault", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "copies", "chunks/feed/h", "calls/feed/h");
+        var options =
+                new FeedSimulation.Options(serverCount, loadFactor, hasVirtualMachines, isBurst, hasOnlyFastestFeed);
         for (FeedFault fault : faults) {
             var total = new FeedSimulation.Result();
             LongStream.rangeClosed(1, Math.max(1, seedCount))
                     .parallel()
-                    .mapToObj(seed -> FeedSimulation.runSimulation(seed, serverCount, loadFactor, fault))
+                    .mapToObj(seed -> FeedSimulation.runSimulation(seed, options, fault))
                     .forEachOrdered(total::addResult);
             System.out.printf(
                     "%-24s %7d %7d %9d %8d %8.2f %14.0f %13.0f%n",

@@ -8,14 +8,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
-/** A camera with its own client. It writes 25 frames and flushes once per second, whether or not earlier flushes are done. */
+/** A camera with its own client. It flushes once per second, whether or not earlier flushes are done. */
 final class SimulatedFeed {
-    private static final int FRAMES_PER_FLUSH = 25;
-    private static final long FRAME_NANOS = 40_000_000;
+    private static final long FLUSH_INTERVAL_NANOS = 1_000_000_000;
 
     private final Scheduler scheduler;
     private final AsyncClient client;
     private final String path;
+    private final int framesPerFlush;
     private final byte[] frame;
     private final FlushListener listener;
     private final Deque<Long> pendingDueNanos = new ArrayDeque<>();
@@ -30,11 +30,18 @@ final class SimulatedFeed {
         void onFlush(long dueNanos);
     }
 
-    SimulatedFeed(Scheduler scheduler, AsyncClient client, String path, int bytesPerSecond, FlushListener listener) {
+    SimulatedFeed(
+            Scheduler scheduler,
+            AsyncClient client,
+            String path,
+            int bytesPerSecond,
+            int framesPerFlush,
+            FlushListener listener) {
         this.scheduler = scheduler;
         this.client = client;
         this.path = path;
-        this.frame = new byte[bytesPerSecond / FRAMES_PER_FLUSH];
+        this.framesPerFlush = framesPerFlush;
+        this.frame = new byte[bytesPerSecond / framesPerFlush];
         this.listener = listener;
         this.writer = client.createFile(path);
     }
@@ -56,8 +63,8 @@ final class SimulatedFeed {
     }
 
     private void writeFrame() {
-        scheduler.schedule(FRAME_NANOS, this::writeFrame);
-        boolean isFlush = ++frameCount % FRAMES_PER_FLUSH == 0;
+        scheduler.schedule(FLUSH_INTERVAL_NANOS / framesPerFlush, this::writeFrame);
+        boolean isFlush = ++frameCount % framesPerFlush == 0;
         if (isFlush && isRollOverDue) {
             isRollOverDue = false;
             writer =

@@ -3,6 +3,7 @@ package io.leasefs.simulator.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,9 +21,18 @@ class FeedSimulationTest {
         "NO_LEADER, 150"
     })
     void boundsWorstFlushWaitAndResentBytes(FeedFault fault, long maxWaitMillis) {
-        FeedSimulation.Result result = FeedSimulation.runSimulation(1, 12, 1, fault);
+        FeedSimulation.Result result =
+                FeedSimulation.runSimulation(1, new FeedSimulation.Options(12, 1, false, false, false), fault);
 
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
         assertThat((double) result.storedBytes / result.writtenBytes).isBetween(2.9, 3.3);
+    }
+
+    @Test
+    void frequentStallsUseUpNoReserveThatAnAbsentLeaderRequires() {
+        FeedSimulation.Result result = FeedSimulation.runSimulation(
+                1, new FeedSimulation.Options(12, 1, true, false, false), FeedFault.NO_LEADER);
+
+        assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(400));
     }
 }

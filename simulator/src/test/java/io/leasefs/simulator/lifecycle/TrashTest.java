@@ -161,7 +161,7 @@ final class TrashTest extends LifecycleFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 400})
-    void givesUpOldestEntriesSoThatARecordingContinues(int flushIntervalMillis) throws IOException {
+    void evictsOldestEntriesSoThatARecordingContinues(int flushIntervalMillis) throws IOException {
         limitDiskCapacity(cluster.getChunkServers(), 32 << 20);
         writeFile("/quiet/a");
         deletePath("/quiet/a");

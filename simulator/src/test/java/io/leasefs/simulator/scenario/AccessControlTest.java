@@ -26,6 +26,7 @@ import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -361,6 +362,55 @@ final class AccessControlTest extends ScenarioFixture {
                 .hasSize(101)
                 .doesNotHaveDuplicates()
                 .isSorted();
+    }
+
+    /** The follower cannot tell a revocation that it has yet to apply from one in lost edits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"get_status {}", "admin { read_audit {} }", "admin { override_vote_gate {} }"})
+    void followerThatLacksEditsKnownToChunkServersServesOnlyRootToken(String request) throws IOException {
+        Token revokedToken = createToken("revoked", "/", Permission.ADMIN);
+        Token validToken = createToken("valid", "/", Permission.ADMIN);
+        runForSeconds(1);
+        SimulatedMetadataServer follower = getFollower();
+        var connection = new DirectConnection(cluster, follower);
+        follower.getLogMember().setApplyStalled(true);
+        cluster.waitForResult(client.getAsyncClient().revokeToken("revoked"));
+        runForSeconds(5);
+
+        Failure failure = cluster.waitForResult(connection.sendRequest(revokedToken, parseRequest(request)))
+                .getFailure();
+
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+        assertThat(failure.getMessage()).contains("may lack this token's revocation");
+        assertThat(cluster.waitForResult(connection.sendRequest(parseRequest("get_status {}")))
+                        .hasClusterStatus())
+                .isTrue();
+        follower.getLogMember().setApplyStalled(false);
+        runForSeconds(1);
+        assertThat(cluster.waitForResult(connection.sendRequest(validToken, parseRequest("get_status {}")))
+                        .hasClusterStatus())
+                .isTrue();
+    }
+
+    @Test
+    void onlyRootTokenOverridesVoteGate() throws IOException {
+        String request = "admin { override_vote_gate {} }";
+
+        assertThat(sendRequest(createToken("admin", "/", Permission.ADMIN), request)
+                        .getFailure()
+                        .getMessage())
+                .contains("use the root token");
+        assertThat(sendRequest(SimulatedCredentials.ROOT_TOKEN, request).hasFailure())
+                .isFalse();
+    }
+
+    @Test
+    void statusOfOnlyTheServerOmitsTheChunkServers() throws IOException {
+        ClusterStatus status = sendRequest(SimulatedCredentials.ROOT_TOKEN, "get_status {} is_server_status_only: true")
+                .getClusterStatus();
+
+        assertThat(status.getServer().getIsLeader()).isTrue();
+        assertThat(status.hasStorage()).isFalse();
     }
 
     private Token createToken(String name, String prefix, Permission... permissions) throws IOException {

@@ -3,11 +3,15 @@ package io.leasefs.simulator.scenario;
 import static io.leasefs.simulator.scenario.Messages.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
@@ -127,6 +131,65 @@ class DiskOutageTest extends ScenarioFixture {
 
         waitForReplication(PATH);
         getDisk(server).setFailed(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offlineDiskDoesNotPostponeRepairOfOtherChunks(boolean isRestarted) throws IOException {
+        SimulatedChunkServer server = writeFileOnServersWithTwoDisks();
+        Set<ChunkId> offlineChunkIds = listSealedChunkIds(server);
+        getDisk(server).setFailed(true);
+        if (isRestarted) {
+            server.restartProcess();
+        }
+        runForSeconds(8);
+        offlineChunkIds.removeAll(listSealedChunkIds(server));
+        SimulatedChunkServer wipedServer = cluster.getChunkServers().getLast();
+        Set<ChunkId> wipedChunkIds = listSealedChunkIds(wipedServer);
+
+        wipedServer.replaceDisks(wipedServer.getDisks());
+        wipedServer.startProcess();
+        runForSeconds(8);
+
+        assertThat(Sets.difference(wipedChunkIds, offlineChunkIds))
+                .isNotEmpty()
+                .allMatch(chunkId -> cluster.listSealedReplicaHolders(chunkId).size() == 3);
+        assertThat(offlineChunkIds)
+                .isNotEmpty()
+                .allMatch(chunkId -> cluster.listSealedReplicaHolders(chunkId).size() == 2);
+        getDisk(server).setFailed(false);
+    }
+
+    @Test
+    void onlySealedReplicasOfOfflineDiskAreAwaitedUntilOperatorDeclaresItDead() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4));
+        Recording recording = startRecording(1000);
+        writeFile("/sealed", 20 * CHUNK_BYTES);
+        SimulatedChunkServer server = recording.getPipeline().getFirst();
+        getDisk(server).setFailed(true);
+        runForSeconds(7);
+        recording.closeFile();
+
+        waitUntil(() -> cluster.isFullyReplicated(PATH), 10);
+        assertThat(cluster.isFullyReplicated("/sealed")).isFalse();
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        waitUntil(() -> cluster.isFullyReplicated("/sealed"), 5);
+        getDisk(server).setFailed(false);
+    }
+
+    @Test
+    void diskThatIsMountedLateAfterPowerCutIsNotCopied() throws IOException {
+        SimulatedChunkServer server = writeFileOnServersWithTwoDisks();
+        List<Envelope> copies = recordSends(COPY);
+
+        cluster.getServers().forEach(SimulatedNode::cutPower);
+        getDisk(server).setFailed(true);
+        cluster.getServers().forEach(SimulatedNode::startProcess);
+        runForSeconds(20);
+        getDisk(server).setFailed(false);
+        waitForReplication(PATH);
+
+        assertThat(copies).isEmpty();
     }
 
     @Test

@@ -9,12 +9,16 @@ import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
@@ -28,7 +32,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +137,36 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
     }
 
+    @Test
+    void recoveredSuffixOnTwoServersIsCopiedBeforeTheRepairBacklog() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withSettings(
+                SETTINGS,
+                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 2L * CHUNK_BYTES, 128 << 20, 1 << 30, 16_384)));
+        writeFile("/backlog", 600 * CHUNK_BYTES);
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        pipeline.getLast().pauseProcess();
+        network.holdMessages(APPEND.and(matchSource(recording.getClient()))
+                .and(matchDestination(pipeline.getFirst()).negate()));
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        var _ = recording.startFlush(1000);
+        cluster.runFor(Duration.ofMillis(100));
+        recording.getClient().crashProcess();
+        pipeline.getLast().crashProcess();
+        wipeAndRestart(cluster.getChunkServers().stream()
+                .filter(server -> !pipeline.contains(server))
+                .findFirst()
+                .orElseThrow());
+        runForSeconds(2);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(2000);
+        runForSeconds(5);
+
+        assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0))).hasSize(3);
+        assertThat(getLeaderStatus().getStorage().getUnderReplicatedChunkCount())
+                .isGreaterThan(100);
+    }
+
     /** The server with the offline disk reports no replica, so it is a possible target for a copy of the prefix. */
     @Test
     void prefixCopyDoesNotSupersedeCompleteReplicaOnOfflineDisk() throws IOException {
@@ -161,50 +197,63 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sealedCopyDoesNotSupersedeOverlappingReplicaOnOfflineDisk(boolean isRolledBack) throws IOException {
-        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
-        Recording recording = startRecording(500_000);
-        List<SimulatedChunkServer> pipeline = recording.getPipeline();
-        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
-                .flatMap(member -> member.getDisks().stream())
-                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
-        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
-        network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
-        List<Envelope> sentAppends = recordSends(APPEND);
-        List<Envelope> deliveredAppends = recordDeliveries(APPEND);
-        // The flush reaches all members of the first chunk, and the head and the middle of the second.
-        MessageRule tailAppend = network.holdMessages(APPEND.and(_ -> deliveredAppends.size() >= 5));
-        var _ = recording.startFlush(1000);
-        waitForMatch(tailAppend);
-        var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
-        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
-        cluster.runFor(Duration.ofMillis(20));
-        recording.getClient().crashProcess();
-        disk.setFailed(true);
-        survivor.restartProcess();
-        runForSeconds(5);
-        network.holdMessages(Envelope.matchMessage(ReadRequest.class, request -> request.getOffset() >= 500_000));
-        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
-        runForSeconds(5);
+        OfflineOverlap overlap = recoverWithOverlapOnOfflineDisk();
 
-        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
-        List<SimulatedChunkServer> lostMembers =
-                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
         if (isRolledBack) {
             // No server then reports a replica that overlaps the second chunk.
-            lostMembers.forEach(SimulatedNode::crashProcess);
-            lostMembers.stream()
-                    .flatMap(member -> member.getDisks().stream())
-                    .forEach(lostDisk -> lostDisk.restoreSnapshot(snapshots.get(lostDisk)));
-            lostMembers.forEach(SimulatedNode::startProcess);
+            overlap.rollBackOtherMembers(_ -> true);
         } else {
-            lostMembers.forEach(RecoveryDurabilityTest::wipeAndRestart);
+            overlap.otherMembers().forEach(RecoveryDurabilityTest::wipeAndRestart);
         }
         network.removeRules();
         runForSeconds(20);
-        disk.setFailed(false);
+        overlap.disk().setFailed(false);
         runForSeconds(20);
 
-        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+        assertThat(client.readFile(PATH)).isEqualTo(overlap.recording().getWrittenBytes());
+    }
+
+    @Test
+    void sealedCopyDoesNotSupersedeReplicaWhoseDiskReturnsDuringTheCopy() throws IOException {
+        OfflineOverlap overlap = recoverWithOverlapOnOfflineDisk();
+        overlap.rollBackFirstChunkOfOtherMembers();
+        int readCount = overlap.copyReads().getMatchCount();
+        waitUntil(() -> overlap.copyReads().getMatchCount() > readCount, 60);
+
+        overlap.disk().setFailed(false);
+        waitUntil(() -> overlap.getFirstChunkState() != null, 3);
+        overlap.copyReads().removeRule();
+        waitUntil(() -> overlap.getFirstChunkState() == ReplicaState.SEALED, 30);
+        overlap.otherMembers().forEach(RecoveryDurabilityTest::wipeAndRestart);
+        network.removeRules();
+
+        assertThat(client.readFile(PATH)).isEqualTo(overlap.recording().getWrittenBytes());
+    }
+
+    @Test
+    void rebalancedCopyDoesNotSupersedeOverlappingReplicaOnOfflineDisk() throws IOException {
+        OfflineOverlap overlap = recoverWithOverlapOnOfflineDisk();
+        overlap.survivor().crashProcess();
+        overlap.rollBackFirstChunkOfOtherMembers();
+        cluster.addChunkServer("rack-4").startProcess();
+        ChunkId chunkId = overlap.recording().getChunkId(0);
+        waitUntil(() -> cluster.listSealedReplicaHolders(chunkId).size() == 3, 180);
+        for (int index = 0; index < 8; index++) {
+            writeFile("/other-" + index, 1000);
+        }
+        overlap.copyReads().removeRule();
+        overlap.survivor().startProcess();
+        runForSeconds(5);
+        assertThat(overlap.getFirstChunkState()).isNull();
+
+        runAdminCommand(AdminRequest.newBuilder().setRebalanceBytesPerSecond(16 << 20));
+        waitUntil(() -> overlap.getFirstChunkState() == ReplicaState.SEALED, 30);
+        overlap.disk().setFailed(false);
+        runForSeconds(5);
+        overlap.otherMembers().forEach(RecoveryDurabilityTest::wipeAndRestart);
+        network.removeRules();
+
+        assertThat(client.readFile(PATH)).isEqualTo(overlap.recording().getWrittenBytes());
     }
 
     @ParameterizedTest
@@ -364,6 +413,85 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         recording.closeFile();
 
         assertThat(listLocations(0)).hasSameElementsAs(pipeline);
+    }
+
+    /**
+     * The state after {@link #recoverWithOverlapOnOfflineDisk}.
+     *
+     * @param disk is offline, and holds the replica of the first chunk on {@code survivor}
+     * @param snapshots have every disk as of before the last flush
+     * @param copyReads holds the reads with which {@code survivor} copies the first chunk
+     */
+    private record OfflineOverlap(
+            Recording recording,
+            SimulatedChunkServer survivor,
+            SimulatedDisk disk,
+            List<SimulatedChunkServer> otherMembers,
+            Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots,
+            MessageRule copyReads) {
+        @Nullable
+        ReplicaState getFirstChunkState() {
+            return survivor.getReportedReplicas().get(recording.getChunkId(0));
+        }
+
+        void rollBackFirstChunkOfOtherMembers() {
+            rollBackOtherMembers(otherMembers.stream()
+                    .map(member -> findDisk(member, getPattern(recording, 0)))
+                    .toList()::contains);
+        }
+
+        void rollBackOtherMembers(Predicate<SimulatedDisk> filter) {
+            otherMembers.forEach(SimulatedNode::crashProcess);
+            otherMembers.stream()
+                    .flatMap(member -> member.getDisks().stream())
+                    .filter(filter)
+                    .forEach(lostDisk -> lostDisk.restoreSnapshot(snapshots.get(lostDisk)));
+            otherMembers.forEach(SimulatedNode::startProcess);
+        }
+    }
+
+    /**
+     * Recovers a file whose last flush is committed in the first chunk, and goes to the second. Two servers hold the second
+     * chunk, and no read of it arrives until the network's rules are removed.
+     */
+    private OfflineOverlap recoverWithOverlapOnOfflineDisk() throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
+                .flatMap(member -> member.getDisks().stream())
+                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
+        MessageRule seals = network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        MessageRule acknowledgements =
+                network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
+        List<Envelope> sentAppends = recordSends(APPEND);
+        List<Envelope> deliveredAppends = recordDeliveries(APPEND);
+        // The flush reaches all members of the first chunk, and the head and the middle of the second.
+        MessageRule tailAppend = network.holdMessages(APPEND.and(_ -> deliveredAppends.size() >= 5));
+        var _ = recording.startFlush(1000);
+        waitForMatch(tailAppend);
+        var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
+        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
+        cluster.runFor(Duration.ofMillis(20));
+        recording.getClient().crashProcess();
+        disk.setFailed(true);
+        survivor.restartProcess();
+        runForSeconds(5);
+        network.dropMessages(matchRead(1));
+        MessageRule copyReads = network.holdMessages(matchRead(0).and(matchSource(survivor)));
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        List.of(seals, acknowledgements, tailAppend).forEach(MessageRule::removeRule);
+        runForSeconds(5);
+        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
+        List<SimulatedChunkServer> otherMembers =
+                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
+        return new OfflineOverlap(recording, survivor, disk, otherMembers, snapshots, copyReads);
+    }
+
+    /** Matches reads of the first 500,000 bytes if {@code chunkIndex} is 0, and of later ones otherwise. */
+    private static Predicate<Envelope> matchRead(int chunkIndex) {
+        return Envelope.matchMessage(
+                ReadRequest.class, request -> (request.getOffset() < 500_000) == (chunkIndex == 0));
     }
 
     private void startCluster(int diskCount) {

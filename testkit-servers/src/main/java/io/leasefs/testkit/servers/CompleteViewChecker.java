@@ -169,8 +169,10 @@ final class CompleteViewChecker {
             // A command on the half-open connection of a wiped server does not reach the server that took its name.
             String name = envelope.destination().getName();
             long latestStorageId = latestStorageIdsByServer.getOrDefault(name, 0L);
-            if (latestStorageId == getStorageId(envelope)
-                    || !reports.chunksByStorageId.containsEntry(latestStorageId, new ChunkId(file.id(), chunkIndex))) {
+            if (!deletion.getReported().getIsDuplicate()
+                    && (latestStorageId == getStorageId(envelope)
+                            || !reports.chunksByStorageId.containsEntry(
+                                    latestStorageId, new ChunkId(file.id(), chunkIndex)))) {
                 otherHolders.remove(name);
             }
             checkInvariant(

@@ -137,7 +137,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 List.of(process.createLoop()),
                 process,
                 process.getAllocator(),
-                disks.stream().map(disk -> disk.attachDisk(process)).toList(),
+                process.attachDisks(disks),
                 config,
                 settings,
                 SimulatedCredentials.GRANT_SIGNER);

@@ -13,7 +13,13 @@ import picocli.CommandLine.ScopeType;
         name = "fault-test",
         description = "Record what clients see while nodes fail, and check it against the guarantees.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {LocalCommand.class, LoadCommand.class, VerifyCommand.class, CheckCommand.class})
+        subcommands = {
+            LocalCommand.class,
+            LoadCommand.class,
+            VerifyCommand.class,
+            CheckCommand.class,
+            CorruptCommand.class
+        })
 public final class FaultTestMain {
     @Option(
             names = "--config",

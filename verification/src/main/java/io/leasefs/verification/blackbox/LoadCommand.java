@@ -47,6 +47,13 @@ final class LoadCommand extends Subcommand {
     @Nullable
     File gatewayAuthorityFile;
 
+    @Option(names = "--tus-and-s3", description = "Add resumable uploads and S3 reads. Needs --gateway.")
+    boolean hasTusAndS3;
+
+    @Option(names = "--mount", paramLabel = "DIRECTORY", description = "Add readers of this mount of the root.")
+    @Nullable
+    Path mountDirectory;
+
     @Option(
             names = "--tokens-and-trash",
             description = "Also revoke tokens and restore deleted files. Needs an admin token.")
@@ -57,6 +64,7 @@ final class LoadCommand extends Subcommand {
         try {
             loadOptions.checkOptions(historyFile);
             checkArgument(!hasHadoop || findConfigFile().isPresent(), "--hadoop needs --config");
+            checkArgument(!hasTusAndS3 || gatewayUrl != null, "--tus-and-s3 needs --gateway");
         } catch (IllegalArgumentException e) {
             throw createUsageError(String.valueOf(e.getMessage()));
         }
@@ -69,6 +77,8 @@ final class LoadCommand extends Subcommand {
                 gatewayUrl == null
                         ? Optional.empty()
                         : Optional.of(GatewayClient.createClient(gatewayUrl, gatewayAuthorityFile, config.token())),
+                hasTusAndS3,
+                Optional.ofNullable(mountDirectory),
                 hasTokensAndTrash);
         loadOptions.recordHistory(
                 historyFile,

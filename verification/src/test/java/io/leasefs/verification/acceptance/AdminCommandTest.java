@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,15 +1,18 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.cli.MetadataTrainingRun;
 import io.leasefs.cli.TrainingRun;
 import io.leasefs.cli.cluster.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +26,8 @@ class AotCacheTest {
 
     @AutoClose
     private CommandRunner commands;
+
+    private final Map<String, String> environment = new HashMap<>();
 
     @BeforeEach
     void createInstallation() throws IOException {
@@ -61,6 +66,19 @@ class AotCacheTest {
     }
 
     @Test
+    void givesServerItsOwnCacheUnlessOptionsMayConflict() throws Exception {
+        Path cacheDirectory = Files.createDirectory(directory.resolve("cache"));
+        environment.put("LEASEFS_CACHE_DIRECTORY", cacheDirectory.toString());
+        environment.put("LEASEFS_JAVA_OPTIONS", "-Xmx4g -Dname=value");
+        String expectedOption = "AOTCache=" + cacheDirectory.resolve("aot/chunk-server-");
+        waitUntil("the cache is used", () -> runLauncher("chunk-server").contains(expectedOption));
+
+        environment.put("LEASEFS_JAVA_OPTIONS", "-Xmx4g -Xshare:off");
+
+        assertThat(runLauncher("chunk-server")).doesNotContain("AOTCache");
+    }
+
+    @Test
     void ignoresOutputOfFailedTrainingRun() throws Exception {
         writeFile("jdk/broken", "");
         runLauncher();
@@ -69,21 +87,43 @@ class AotCacheTest {
     }
 
     @Test
+    void metadataTrainingRunCompletesItsWorkload() throws Exception {
+        CommandResult result = startMainClass(MetadataTrainingRun.class, "1").waitForExit();
+
+        assertThat(result.exitCode())
+                .as("exit code; stderr: %s", result.stderr())
+                .isZero();
+        assertThat(result.getText()).contains("Completed terms: 1");
+    }
+
+    @Test
     void trainingRunGetsAnAnswerToEveryCommand() throws Exception {
-        var builder = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                TrainingRun.class.getName());
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        var command = new RunningCommand(commands.startProcess(builder));
+        RunningCommand command = startMainClass(TrainingRun.class);
         command.waitForExit().assertSuccess();
         assertThat(command.getErrorText().lines().filter(line -> line.contains("the namespace is empty")))
                 .hasSize(4);
     }
 
+    private RunningCommand startMainClass(Class<?> mainClass, String... arguments) throws IOException {
+        var builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:TieredStopAtLevel=1",
+                "-Djava.io.tmpdir=" + directory,
+                mainClass.getName());
+        builder.command().addAll(List.of(arguments));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return new RunningCommand(commands.startProcess(builder));
+    }
+
     private String runLauncher() throws Exception {
-        var builder = new ProcessBuilder(directory.resolve("bin/leasefs").toString(), "ls");
+        return runLauncher("ls");
+    }
+
+    private String runLauncher(String subcommand) throws Exception {
+        var builder = new ProcessBuilder(directory.resolve("bin/leasefs").toString(), subcommand);
         builder.environment().clear();
+        builder.environment().putAll(environment);
         builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
         builder.environment().put("PATH", System.getenv("PATH"));
         return commands.runCommand(builder).assertSuccess().getText();

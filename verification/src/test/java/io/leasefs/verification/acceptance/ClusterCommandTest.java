@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,7 +10,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
-import io.leasefs.cli.cluster.PortRange;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.testkit.SeededContent;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,5 +1,6 @@
 package io.leasefs.verification.acceptance;
 
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.time.Duration;

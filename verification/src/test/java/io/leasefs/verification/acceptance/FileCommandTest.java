@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -113,7 +113,7 @@ class FileCommandTest {
     }
 
     @Test
-    void traversesTheLongestPath() throws Exception {
+    void traversesTheLongestPathAndReportsALongerOne() throws Exception {
         String path = "/d".repeat(FilePath.MAX_PATH_BYTES / 2);
         cluster.writeFile(path, CONTENT, 5);
 
@@ -123,7 +123,19 @@ class FileCommandTest {
                 .hasSize(2047)
                 .endsWith(path);
         assertThat(commands.runCommand("fsck", "/d").getText()).contains("1 files, 1 chunks");
-        cluster.client().deletePathPermanently("/d", true);
+
+        String longName = "/" + "n".repeat(200);
+        cluster.client().createDirectory(longName, false);
+        cluster.client().renamePath("/d", longName + "/d", false);
+        cluster.writeFile(longName + "/later", CONTENT, 7);
+        CommandResult usage = commands.runCommand("du", "-s", longName);
+        CommandResult check = commands.runCommand("fsck", longName);
+
+        usage.assertFailure("skipped " + longName + "/d/d", "longer than 4096 bytes");
+        assertThat(usage.getText()).isEqualTo(">=7\t" + longName + "\n");
+        check.assertFailure("skipped " + longName + "/d/d");
+        assertThat(check.getText()).contains("1 files, 1 chunks");
+        cluster.client().deletePathPermanently(longName, true);
     }
 
     @Test

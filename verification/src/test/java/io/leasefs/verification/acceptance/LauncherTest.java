@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.cluster.Launcher;
@@ -29,7 +29,8 @@ class LauncherTest {
     void createCheckout() throws IOException {
         commands = new CommandRunner(directory, directory.resolve("absent.properties"));
         checkout = directory.resolve("a checkout");
-        for (String script : List.of("bin/leasefs", "bin/maven", "libexec/find-jdk.sh", "libexec/build.sh")) {
+        for (String script : List.of(
+                "bin/leasefs", "bin/maven", "libexec/find-jdk.sh", "libexec/build.sh", "libexec/aot-cache.sh")) {
             writeFile(
                     checkout.resolve(script),
                     Files.readString(Launcher.getHomeDirectory().resolve(script)));

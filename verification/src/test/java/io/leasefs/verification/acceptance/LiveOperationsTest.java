@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 

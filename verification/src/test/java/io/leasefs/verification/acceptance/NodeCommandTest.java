@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -39,8 +39,25 @@ class NodeCommandTest {
         LocalNode node = cluster.getNode(name);
         String command = node.getRole() + "-server";
         String configOption = "--config=" + node.getConfigFile();
-        commands.runCommand(command, configOption)
-                .assertFailure(node.getDataDirectory().toString(), "format");
+        String dataDirectory = node.getDataDirectory().toString();
+        if (name.startsWith("chunk")) {
+            // It waits, because its disk may be mounted later.
+            RunningCommand waitingServer = commands.startCommand(command, configOption);
+            waitUntil(
+                    name + " has tried twice",
+                    () -> waitingServer
+                                    .getErrorText()
+                                    .lines()
+                                    .filter(line -> line.contains(dataDirectory) && line.contains("--format"))
+                                    .count()
+                            > 1);
+            waitingServer.sendSignal("TERM");
+            waitingServer.waitForExit();
+            assertThat(waitingServer.getErrorText()).doesNotContain("Started with");
+        } else {
+            commands.runCommand(command, configOption).assertFailure(dataDirectory, "format");
+        }
+        assertThat(node.getDataDirectory()).doesNotExist();
 
         RunningCommand server = commands.startCommand(command, configOption, "--format");
         waitUntil(name + " has started", () -> server.getErrorText().contains("Started with"));

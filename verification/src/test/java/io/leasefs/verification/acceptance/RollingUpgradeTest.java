@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +17,7 @@ import io.leasefs.client.FeedClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Precondition;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -52,6 +53,7 @@ class RollingUpgradeTest {
             List<List<LocalNode>> domains = Lists.partition(nodes.getChunkServers(), SERVERS_PER_DOMAIN);
             startPreviousRelease(domains);
             cluster.writeFile("/closed", CLOSED_CONTENT, 5 << 20);
+            assertConditionalDeleteFails();
             Process recorder = startRecorder();
             try (LeaseFsOutputStream stream = cluster.client().createFile("/stream", CreateOptions.DEFAULT);
                     Feed streamFeed = startFeed(STREAM_CONTENT, stream);
@@ -84,6 +86,19 @@ class RollingUpgradeTest {
             }
             cluster.waitUntilFullyReplicated();
         }
+    }
+
+    /** The previous release has no preconditions, and must not delete the file unconditionally. */
+    private void assertConditionalDeleteFails() {
+        var precondition = Precondition.newBuilder().setInodeId(Long.MAX_VALUE).build();
+        assertThatThrownBy(() -> cluster.client().getUploadClient().deletePath("/closed", precondition))
+                .isInstanceOfSatisfying(
+                        LeaseFsException.class,
+                        error -> assertThat(error.getCode())
+                                .isEqualTo(
+                                        PREVIOUS_HOME.isEmpty()
+                                                ? ErrorCode.PRECONDITION_FAILED
+                                                : ErrorCode.UNAVAILABLE));
     }
 
     private void startPreviousRelease(List<List<LocalNode>> domains) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.cluster.ProcessSignals;
+import io.leasefs.testkit.Conditions;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package io.leasefs.verification.acceptance;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
@@ -11,6 +11,7 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;

@@ -52,10 +52,12 @@ class BlackBoxFaultTest {
             runFaultTest(
                     0,
                     "load --seed 3 --clients 2 --duration 5s --fault-command true --hadoop --tokens-and-trash"
-                            + " --gateway " + cluster.findGatewayUrl().orElseThrow() + config);
+                            + " --tus-and-s3 --gateway "
+                            + cluster.findGatewayUrl().orElseThrow() + config);
             assertThat(runFaultTest(1, "check --min-successes 0")).contains("NOT_RECOVERED");
             assertThat(runFaultTest(0, "verify --min-successes 0" + config))
-                    .contains("No violation", "hadoop=", "http=");
+                    .contains("No violation", "hadoop=", "http=", "tus=", "s3=");
+            assertThat(runFaultTest(0, "corrupt --min-successes 0")).containsPattern("LOST_BYTE detected.*=");
 
             try (var client = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
                 client.deletePath(client.listDirectory("/").getFirst().path(), true);
@@ -70,6 +72,8 @@ class BlackBoxFaultTest {
     private String runFaultTest(int expectedExitStatus, String arguments) throws IOException, InterruptedException {
         Path outputFile = directory.resolve("output.txt");
         ProcessBuilder builder = Launcher.createProcessBuilder(arguments.split(" "));
+        // This module is packaged only after its tests.
+        builder.environment().put("LEASEFS_CLASSPATH", System.getProperty("java.class.path"));
         builder.command()
                 .set(0, Launcher.getHomeDirectory().resolve("bin/fault-test").toString());
         builder.command()

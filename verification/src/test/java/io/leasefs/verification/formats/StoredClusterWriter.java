@@ -1,6 +1,6 @@
 package io.leasefs.verification.formats;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.verification.formats.StoredCluster.OPEN_FILE_DIRECTORY;
 import static io.leasefs.verification.formats.StoredCluster.getContent;
 

@@ -1,7 +1,7 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
-import static io.leasefs.verification.gateway.GatewayFixture.getHeader;
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.verification.recording.Ffmpeg.FRAGMENTED_MP4;
 import static io.leasefs.verification.recording.Ffmpeg.H264_AND_AAC;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -73,13 +73,28 @@ class BrowserAccessTest extends GatewayTestCase {
         browser.close();
     }
 
-    @Test
-    void playsAndSeeksThirtyMinutesWithFewRequests() throws Exception {
-        gateway.putFile("/finished.mp4", longClip);
-        String url = createLink("/finished.mp4");
+    @ParameterizedTest
+    @ValueSource(strings = {"example player", "video element with the plain URL", "directory link"})
+    void playsAndSeeksThirtyMinutesWithFewRequests(String entryPoint) throws Exception {
+        String directory = "/" + entryPoint.replace(' ', '-');
+        gateway.putFile(directory + "/finished.mp4", longClip);
+        String directoryUrl = createLink(directory);
+        String url = directoryUrl + "/finished.mp4";
         double previousRequestCount = countRequests();
 
-        browser.openUrl(getOrigin(playerServer) + "/player.html#" + url);
+        switch (entryPoint) {
+            case "example player" -> browser.openUrl(getOrigin(playerServer) + "/player.html#" + url);
+            case "directory link" -> {
+                browser.openUrl(directoryUrl);
+                browser.clickElement("tr:nth-child(3) a");
+                waitUntil("the video has opened", () -> browser.evaluateCondition(VIDEO + " != null"));
+                browser.evaluateExpression(VIDEO + ".muted = true, void " + VIDEO + ".play()");
+            }
+            default -> {
+                browser.openUrl(getOrigin(otherServer) + "/");
+                browser.evaluateExpression("document.body.innerHTML = '<video autoplay muted src=\"" + url + "\">'");
+            }
+        }
         waitForVideo("currentTime > 0");
         assertThat(countRequests() - previousRequestCount)
                 .as("requests for 1,800 fragments")
@@ -89,6 +104,11 @@ class BrowserAccessTest extends GatewayTestCase {
         seekAndPlay(1500);
         seekAndPlay(200);
         assertThat(countRequests() - previousRequestCount).isLessThan(30);
+        if (entryPoint.equals("directory link")) {
+            assertThat(browser.evaluateExpression("fetch(location).then(r => r.blob()).then(b => '' + b.size)"))
+                    .as("length of a download after playback")
+                    .isEqualTo(Integer.toString(longClip.length));
+        }
     }
 
     @Test
@@ -202,6 +222,11 @@ class BrowserAccessTest extends GatewayTestCase {
         String input = "-i " + gateway.getFileUrl(path) + "?indexed";
 
         assertThat(Ffmpeg.decodeFrames(input)).hasSize(150).isEqualTo(frames);
+        for (String destination : List.of("empty", "document")) {
+            var download = gateway.createRequest(path)
+                    .headers("Range", "bytes=0-", "Sec-CH-UA", "\"Chromium\"", "Sec-Fetch-Dest", destination);
+            assertThat(gateway.sendRequest(download).body()).isEqualTo(gateway.readFile(path));
+        }
         byte[] content = gateway.getPath(path + "?indexed").body();
         if (format.contains("default_base_moof") || format.contains("cmaf")) {
             List<String> lines = decodeAfterSeek(input);

@@ -1,8 +1,9 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.verification.recording.Ffmpeg.FRAGMENTED_MP4;
 import static io.leasefs.verification.recording.Ffmpeg.H264_AND_AAC;
+import static io.leasefs.verification.recording.Ffmpeg.LARGE_FRAMES;
 import static io.leasefs.verification.recording.Ffmpeg.MPEG_TS;
 import static io.leasefs.verification.recording.Ffmpeg.SOURCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.recording.BoundaryScanner;
+import io.leasefs.gateway.RawConnection;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.recording.Ffmpeg;
@@ -34,10 +36,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Uploads and downloads with the installed ffmpeg, and recordings that are cut. */
 class FfmpegRecordingTest extends GatewayTestCase {
     private static final int FRAME_RATE = 25;
-
-    /** About 1 MB per second. */
-    private static final String LARGE_FRAMES =
-            " -vf noise=alls=30:allf=t -c:v libx264 -preset ultrafast -g 25 -b:v 8M -c:a aac";
 
     private static int pathCount;
 

@@ -1,6 +1,6 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +96,28 @@ class RecipeTest {
         gateway.waitForLength(DIRECTORY + playerPlaylist, 1);
         waitUntil("all uploads have ended", () -> gateway.readMetric("active_requests") == 0);
         assertWholeClip(gateway.getFileUrl(DIRECTORY + playerPlaylist));
+    }
+
+    /** Without encoding, ffmpeg closes its connection while its last segments are still in the kernel's buffer. */
+    @Test
+    void storesEverySegmentOfPersistentConnectionThroughProxy() throws Exception {
+        Path largeClip =
+                Files.write(directory.resolve("large.ts"), Ffmpeg.encodeClip(20, Ffmpeg.LARGE_FRAMES + Ffmpeg.MPEG_TS));
+        recipes.startProxy();
+        Ffmpeg.runCommand(
+                        "-i %s -c copy -f hls -hls_time 1 -hls_list_size 0 -http_persistent 1 http://door:%s@%s/files%s/a.m3u8"
+                                .formatted(
+                                        largeClip,
+                                        recipes.variables.get("TOKEN"),
+                                        recipes.variables.get("PROXY"),
+                                        DIRECTORY))
+                .assertSuccess();
+
+        waitUntil(
+                "the playlist ends",
+                () -> new String(gateway.getPath(DIRECTORY + "/a.m3u8").body(), UTF_8).contains("ENDLIST"));
+        assertThat(Ffmpeg.decodeFrames("-i " + gateway.getFileUrl(DIRECTORY + "/a.m3u8")))
+                .isEqualTo(Ffmpeg.decodeFrames("-i " + largeClip));
     }
 
     @Test

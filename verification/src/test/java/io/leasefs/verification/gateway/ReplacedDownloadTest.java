@@ -1,8 +1,9 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.testkit.SeededContent;
@@ -12,9 +13,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Each test passes only if the gateway's metric shows that the replacement fell between two steps of a request. */
+/** Each test passes only if a metric or the response shows that the replacement fell between two steps of a request. */
 class ReplacedDownloadTest extends GatewayTestCase {
     private static final String REPEATED_LOOKUPS = "repeated_lookups_total";
     private static final int MIN_REPLACEMENT_COUNT = 100;
@@ -58,6 +60,27 @@ class ReplacedDownloadTest extends GatewayTestCase {
             }
         } while (!replacements.isDone());
         replacements.get();
+    }
+
+    @Test
+    void endsListingWhenFileReplacesDirectoryBetweenTwoPages() throws Exception {
+        // With such paths the first page of 1,000 entries exceeds the socket buffers, so the gateway waits inside it.
+        String directory = ("/" + "d".repeat(250)).repeat(15);
+        cluster.client().createDirectory(directory, true);
+        AsyncClient client = cluster.client().getAsyncClient();
+        IntStream.range(0, 1100)
+                .mapToObj(index -> client.createDirectory(directory + "/" + index, false))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        var response = gateway.http.send(gateway.createRequest(directory).build(), BodyHandlers.ofInputStream());
+        cluster.client().deletePathPermanently(directory, true);
+        cluster.writeFile(directory, new SeededContent(1), 0);
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(new ObjectMapper().readTree(response.body()).get("entries").findValuesAsText("type"))
+                .hasSize(1000)
+                .containsOnly("directory");
     }
 
     private void replaceDirectoryWithFile() throws Exception {

@@ -1,9 +1,10 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.ByteStreams;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.client.ClientConfig;
@@ -24,6 +25,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -111,6 +114,48 @@ class StuckRecoveryTest {
             assertThat(result.assertSuccess().stdout().toByteArray()).isEqualTo(provenBytes);
             assertThat(result.stderr()).contains("the end of " + PATH + " is unknown");
         }
+    }
+
+    @Test
+    void diskUsageMarksTotalAsLowerBound() throws Exception {
+        assertThat(commands.runCommand("du", "-s", "/feeds").assertSuccess().getText())
+                .isEqualTo(">=" + provenBytes.length + "\t/feeds\n");
+    }
+
+    @Test
+    void s3ListsAndServesPrefixIfConfigured(@TempDir File directory) throws Exception {
+        var builder = new ProcessBuilder(
+                "aws",
+                "--endpoint-url",
+                gateway.getScheme() + gateway.address,
+                "s3",
+                "sync",
+                "s3://feeds",
+                directory.getPath());
+        builder.environment().keySet().retainAll(Set.of("PATH"));
+        builder.environment()
+                .putAll(Splitter.on('\n')
+                        .omitEmptyStrings()
+                        .withKeyValueSeparator('=')
+                        .split(commands.runCommand("s3-credentials").getText()));
+        builder.environment()
+                .putAll(Map.of(
+                        "HOME",
+                        directory.getPath(),
+                        "AWS_EC2_METADATA_DISABLED",
+                        "true",
+                        "AWS_DEFAULT_REGION",
+                        "us-east-1",
+                        "AWS_CA_BUNDLE",
+                        gateway.cluster
+                                .nodes()
+                                .getCredentials()
+                                .getAuthorityFile()
+                                .toString()));
+        try (var _ = gateway.overrideSettings("s3.read.prefix=true\n")) {
+            commands.runCommand(builder).assertSuccess();
+        }
+        assertThat(new File(directory, "long")).hasBinaryContent(provenBytes);
     }
 
     @Test

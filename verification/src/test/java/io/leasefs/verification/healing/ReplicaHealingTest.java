@@ -1,6 +1,6 @@
 package io.leasefs.verification.healing;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -93,7 +93,9 @@ final class ReplicaHealingTest {
         recorder.writeInput(content.generateBytes(2 * FILE_BYTES, 8 * FILE_BYTES));
         recorder.closeInput();
         recorder.waitForExit().assertSuccess();
-
+        waitUntil("the recording's replica is replaced", () -> countIntactCopies(marker) >= 3);
+        // The disk may also have held a sealed replica of an earlier test, which waits for the disk's return.
+        fixture.runCommand("admin", "declare-dead").assertSuccess();
         fixture.cluster.waitUntilFullyReplicated();
         assertThat(countIntactCopies(marker)).isGreaterThanOrEqualTo(3);
         assertThat(fixture.verifyFile("/recording", content)).isEqualTo(10 * FILE_BYTES);

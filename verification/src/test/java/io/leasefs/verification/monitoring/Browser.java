@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.ShellCommand;
-import io.leasefs.verification.acceptance.Conditions;
+import io.leasefs.testkit.Conditions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,7 +7,8 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.security.NodeRole;
-import io.leasefs.verification.acceptance.Conditions;
+import io.leasefs.testkit.Conditions;
+import io.leasefs.testkit.Metrics;
 import io.leasefs.verification.acceptance.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -83,12 +84,7 @@ final class MonitoredCluster implements AutoCloseable {
     double sumSeries(List<LocalNode> targets, String series) throws Exception {
         double sum = 0;
         for (LocalNode node : targets) {
-            sum += fetchPath(node, "/metrics")
-                    .body()
-                    .lines()
-                    .filter(line -> line.startsWith(series + " "))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
-                    .sum();
+            sum += Metrics.readSeries(fetchPath(node, "/metrics").body(), series);
         }
         return sum;
     }

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.verification.acceptance.CommandRunner;
-import io.leasefs.verification.acceptance.Conditions;
 import io.leasefs.verification.acceptance.RunningCommand;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -92,6 +92,17 @@ final class OutagePageTest {
                 .toList());
         waitForAlert("majority_lost", "critical", "1 of 3");
         browser.saveScreenshot("lost-majority");
+
+        LocalNode gateway = nodes.getGateways().getFirst();
+        nodes.startNodes(List.of(gateway));
+        browser.waitForText("#gateways .summary", "1 live");
+        Conditions.waitUntil(
+                "the gateway's name is stored",
+                () -> Files.readString(leader.getDataDirectory().resolve("gateways"))
+                        .contains(gateway.getAddress()));
+        LocalCluster.killNodes(List.of(gateway, leader));
+        nodes.startNodes(nodes.getMetadataServers());
+        waitForAlert("gateway_down", "critical", gateway.getAddress());
     }
 
     private void stopFeeds() throws Exception {

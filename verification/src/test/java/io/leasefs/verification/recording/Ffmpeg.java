@@ -19,6 +19,10 @@ public final class Ffmpeg {
     public static final String MPEG_TS = Clips.MPEG_TS;
     public static final String FRAGMENTED_MP4 = Clips.FRAGMENTED_MP4;
 
+    /** About 1 MB per second. */
+    public static final String LARGE_FRAMES =
+            " -vf noise=alls=30:allf=t -c:v libx264 -preset ultrafast -g 25 -b:v 8M -c:a aac";
+
     private Ffmpeg() {}
 
     public static ProcessBuilder createProcessBuilder(String arguments) {

@@ -55,15 +55,14 @@ class FrameLossTest {
         for (FeedResult feed : result.feeds()) {
             assertThat(feed.frames().lostFrames()).as(result.formatText()).isZero();
             assertThat(feed.frames().fileCount()).as(result.formatText()).isGreaterThan(2);
-            if (feed.event() != Event.TAKEOVER) {
-                assertThat(feed.frames().unplayableFileCount())
-                        .as(result.formatText())
-                        .isZero();
-                // On a stalled machine a flush can fall between key frames. StreamSplitterTest has a simulated clock.
-                assertThat(feed.frames().duplicatedFrames())
-                        .as(result.formatText())
-                        .isLessThan(25);
-            }
+            assertThat(feed.frames().unplayableFileCount())
+                    .as(result.formatText())
+                    .isZero();
+            // After 2 s without input, the recorder flushes between key frames, and a failure then repeats up to 24
+            // frames.
+            assertThat(feed.frames().duplicatedFrames())
+                    .as(result.formatText())
+                    .isLessThanOrEqualTo(feed.longestSourcePauseMillis() < 2000 ? 0 : 24);
         }
     }
 }

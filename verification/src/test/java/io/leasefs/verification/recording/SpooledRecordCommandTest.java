@@ -1,7 +1,9 @@
 package io.leasefs.verification.recording;
 
-import static io.leasefs.verification.acceptance.Conditions.waitUntil;
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -17,9 +19,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -99,6 +105,11 @@ class SpooledRecordCommandTest {
         Path configFile = Files.writeString(
                 cluster.nodes().getDirectory().resolve("camera" + feedCount), config + "\ntoken=" + token);
         RunningCommand recorder = startRecorder(1000, "--config=" + configFile);
+        if (cause.equals("rm")) {
+            cluster.commands()
+                    .runCommand("rm", "--config=" + configFile, path)
+                    .assertFailure("lacks the write permission");
+        }
         recorder.sendSignal("STOP");
         if (cause.endsWith("expiry")) {
             cluster.waitUntilClosed(path);
@@ -255,6 +266,118 @@ class SpooledRecordCommandTest {
             assertThat(Clips.decodeFrames("-i " + Files.write(spool.resolve("clip"), readFile(file))))
                     .hasSize(50);
         }
+    }
+
+    /**
+     * The recorder receives 7 s and flushes nothing, as in a partition. The standby has an encoder of its own, which starts
+     * at 3 s. With a gap it misses the seconds 4 and 5.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainSkipsOnlyFramesThatStandbyHasStored(boolean hasGap, @TempDir Path standbySpool) throws Exception {
+        byte[] clip = Clips.encodeClip(10, Clips.H264_AND_AAC + Clips.MPEG_TS);
+        Path clipFile = Files.write(standbySpool.resolve("clip"), clip);
+        byte[] standbyClip = Clips.runFfmpeg("-i " + clipFile + " -ss 2.5 -c:v copy -c:a aac -f mpegts -");
+        RunningCommand recorder = startCommand("--flush-interval=1h");
+        recorder.writeInput(Arrays.copyOf(clip, Clips.findVideoFrames(clip).get(175)));
+        waitUntil(
+                "the recorder has claimed the feed",
+                () -> cluster.commands().runCommand("stat", path).exitCode() == 0);
+        RunningCommand standby =
+                cluster.commands().startCommand("record", path, "--take-over", "--spool-directory=" + standbySpool);
+        List<Integer> frameOffsets = Clips.findVideoFrames(standbyClip);
+        standby.writeInput(Arrays.copyOf(standbyClip, frameOffsets.get(25)));
+        standby.writeInput(Arrays.copyOfRange(standbyClip, frameOffsets.get(hasGap ? 75 : 25), standbyClip.length));
+        recorder.waitForExit().assertFailure("was taken over");
+
+        assertThat(startCommand("--drain")
+                        .waitForExit()
+                        .assertSuccess()
+                        .stderr()
+                        .contains("skipped the last"))
+                .isEqualTo(!hasGap);
+        standby.closeInput();
+        standby.waitForExit().assertSuccess();
+        var frames = new ArrayList<String>();
+        for (FileStatus file : listFiles()) {
+            frames.addAll(Ffmpeg.parseFrames(Ffmpeg.runCommand("-v fatal -i "
+                    + Files.write(spool.resolve("clip"), readFile(file)) + " -vsync passthrough -f framecrc -")));
+        }
+        assertThat(frames).containsAll(Clips.decodeFrames("-i " + clipFile)).hasSize(hasGap ? 300 : 250);
+    }
+
+    @Test
+    void losesNoByteOfSocketWhenKilledWhileReading() throws Exception {
+        int roundBytes = 12_000_000;
+        int roundCount = 3;
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            ProcessBuilder command =
+                    cluster.commands().createProcessBuilder("record", path, "--spool-directory=" + spool);
+            // The shell keeps the socket open, and restarts the recorder until it succeeds.
+            String script =
+                    "exec 3<>/dev/tcp/127.0.0.1/%d; until \"$@\" <&3; do :; done".formatted(server.getLocalPort());
+            Process shell = cluster.commands()
+                    .startProcess(command.command(
+                            Stream.concat(Stream.of("bash", "-c", script, "-"), command.command().stream())
+                                    .toList()));
+            var recorder = new RunningCommand(shell);
+            try (Socket socket = server.accept()) {
+                for (int round = 0; round < roundCount; round++) {
+                    // A round exceeds the socket buffers, so the recorder is busy when the write returns.
+                    socket.getOutputStream().write(CONTENT.generateBytes((long) round * roundBytes, roundBytes));
+                    shell.children().forEach(ProcessHandle::destroyForcibly);
+                }
+            }
+            recorder.waitForExit().assertSuccess();
+        }
+        assertRecorded(roundCount * roundBytes);
+    }
+
+    @Test
+    void backlogLeavesSpaceOnDiskAndSurvivesFullDisk() throws Exception {
+        CommandResult mount = cluster.commands()
+                .runCommand(new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=70m", "tmpfs", spool.toString()));
+        assumeTrue(mount.exitCode() == 0, "cannot mount a tmpfs");
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        try {
+            RunningCommand recorder = startRecorder(1000);
+            server.pause();
+            recorder.writeInput(CONTENT.generateBytes(1000, 1000));
+            waitUntil("a flush waits", () -> recorder.getErrorText().contains("the input waits in"));
+            var producer = new FutureTask<>(() -> {
+                recorder.writeInput(CONTENT.generateBytes(2000, 20_000_000));
+                recorder.closeInput();
+                return true;
+            });
+            Thread.ofPlatform().start(producer);
+            waitUntil("the disk is full", () -> recorder.getErrorText().contains("the spool is full, or its disk is"));
+            assertThat(getSpoolBytes()).isBetween(5L << 20, 7L << 20);
+
+            assertThatThrownBy(() -> Files.write(spool.resolve("filler"), new byte[70 << 20]))
+                    .isInstanceOf(IOException.class);
+            server.resume();
+            waitUntil("a write fails", () -> recorder.getErrorText().contains("cannot write to the spool"));
+            Files.delete(spool.resolve("filler"));
+            producer.get();
+            recorder.waitForExit().assertSuccess();
+        } finally {
+            server.resume();
+            cluster.commands().runCommand(new ProcessBuilder("umount", "--lazy", spool.toString()));
+        }
+        assertRecorded(20_002_000);
+    }
+
+    @Test
+    void waitsWhileIndexCannotBeWritten() throws Exception {
+        RunningCommand recorder = startRecorder(1000, "--spool-size=1MiB");
+        Path obstacle = Files.createDirectory(spool.resolve("index.tmp"));
+        recorder.writeInput(CONTENT.generateBytes(1000, 150_000));
+        waitUntil("the failure is reported", () -> recorder.getErrorText().contains("cannot write to the spool"));
+        Files.delete(obstacle);
+        recorder.writeInput(CONTENT.generateBytes(151_000, 2_000_000));
+        recorder.closeInput();
+        recorder.waitForExit().assertSuccess();
+        assertRecorded(2_151_000);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.file;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.StoppableLoop;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
@@ -14,9 +15,11 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,8 @@ public final class FileReplicaStore implements ReplicaStore {
 
     private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStore.class);
     private static final int INDEX_CACHE_BYTES = 16 << 20;
+    private static final long MIN_DELETE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_DELETE_RETRY_NANOS = Duration.ofHours(1).toNanos();
 
     final EventLoop loop;
     final AttachedDisk attachedDisk;
@@ -51,11 +56,13 @@ public final class FileReplicaStore implements ReplicaStore {
             .weigher((Long _, PacketIndex index) -> 256 + 2 * Long.BYTES * index.entryCount())
             .build();
 
+    private final StoppableLoop maintenanceLoop;
     private long lastSerialNumber;
 
     /** @param maxOpenFiles beyond this many, a replica opens and closes its file for each sync */
     public FileReplicaStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, int maxOpenFiles) {
         this.loop = loop;
+        this.maintenanceLoop = new StoppableLoop(loop);
         this.allocator = allocator;
         this.attachedDisk = attachedDisk;
         this.disk = attachedDisk.disk();
@@ -88,13 +95,17 @@ public final class FileReplicaStore implements ReplicaStore {
 
     @Override
     public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
-        return createFile(Kind.OPEN, header, attachedDisk.writeExecutor())
-                .thenCompose(replica -> directorySyncer.syncDirectory().thenApply(_ -> replica));
+        return createFile(Kind.OPEN, header, attachedDisk.writeExecutor());
     }
 
     @Override
     public CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header) {
         return createFile(Kind.TEMPORARY, header, attachedDisk.backgroundExecutor());
+    }
+
+    @Override
+    public void stopMaintenance() {
+        maintenanceLoop.stopTimers();
     }
 
     PacketReader openReader(String path, ChunkId chunkId) throws IOException {
@@ -113,10 +124,30 @@ public final class FileReplicaStore implements ReplicaStore {
 
     private CompletableFuture<UnsealedReplica> createFile(Kind kind, ReplicaHeader header, Executor appendExecutor) {
         var fileName = new ReplicaFileName(kind, ++lastSerialNumber, header);
-        return DiskTasks.submitTask(appendExecutor, loop, () -> {
-            disk.createFile(fileName.getPath()).close();
-            return new UnsealedReplicaFile(this, fileName, appendExecutor);
-        });
+        return DiskTasks.submitAction(appendExecutor, loop, () -> {
+                    try (DiskFile file = disk.createFile(fileName.getPath())) {
+                        // Without a file system journal, a directory sync stores the name but not the inode.
+                        file.sync();
+                    }
+                })
+                .thenCompose(_ ->
+                        kind == Kind.OPEN ? directorySyncer.syncDirectory() : CompletableFuture.completedFuture(null))
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        deleteAbandonedFile(fileName.getPath(), MIN_DELETE_RETRY_NANOS);
+                    }
+                })
+                .thenApply(_ -> new UnsealedReplicaFile(this, fileName, appendExecutor));
+    }
+
+    /** Deletes the file of a failed creation, and retries until that succeeds or the disk is out of service. */
+    private void deleteAbandonedFile(String path, long retryNanos) {
+        DiskTasks.handleResult(
+                loop,
+                changeDirectory(() -> disk.deleteFile(path)),
+                _ -> {},
+                _ -> maintenanceLoop.schedule(
+                        retryNanos, () -> deleteAbandonedFile(path, Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS))));
     }
 
     /** Adds the sealed replicas to {@code inventory}, and returns the names of the unsealed ones. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a replica file, which is also the replica's header. A directory listing is therefore the inventory, and
- * a creation or a fence writes no data block and needs only a directory sync, which many of them share.
+ * a creation or a fence writes no data block. A fence needs only a directory sync, which many of them share.
  *
  * @param serialNumber is unique on the disk, so that two replicas of one chunk never share a name
  */

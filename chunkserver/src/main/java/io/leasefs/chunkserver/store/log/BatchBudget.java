@@ -17,7 +17,10 @@ final class BatchBudget {
     /** Twice the flush interval of a recording. */
     private static final long FLUSH_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
 
-    /** In durations of a batch. Most such waits end early, because a hard disk with 11 feeds starts one in 4. */
+    /**
+     * Measured in durations of a batch. Most such waits end early, because a hard disk with 11 feeds starts a batch for
+     * a flush within 4 durations.
+     */
     private static final int LINGER_BATCH_COUNT = 5;
 
     private static final long MAX_LINGER_NANOS = Duration.ofMillis(200).toNanos();

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -9,6 +10,7 @@ import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.AppendRecord;
+import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -185,6 +187,24 @@ final class Catalog {
         segments.addFootprint(entry.computeFootprint(), 1);
         releaseEntry(findEntry(entry.serialNumber()));
         storeEntry(entry);
+    }
+
+    /** Adds the {@code sealed_replicas} of a checkpoint frame. */
+    void addSealedReplicas(Checkpoint frame) {
+        List<SealedLogReplica> replicas = PackedReplicas.decodeReplicas(frame, store);
+        var cursor = new PackedLocation.Cursor();
+        for (SealedLogReplica replica : replicas) {
+            checkArgument(
+                    replica.getSerialNumber() > lastSerialNumber,
+                    "the serial number %s is out of order",
+                    replica.getSerialNumber());
+            lastSerialNumber = replica.getSerialNumber();
+            for (cursor.moveTo(replica.getLocation()); cursor.hasNextUsage(); ) {
+                long usage = cursor.readUsage();
+                segments.addLiveBytes(Addresses.getSegment(usage), Addresses.getPosition(usage));
+            }
+        }
+        sealedReplicas.appendValues(replicas);
     }
 
     void removeEntry(long serialNumber) {

@@ -2,7 +2,6 @@ package io.leasefs.chunkserver.store.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
@@ -32,10 +31,13 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
-    /** A checkpoint follows this many times the size of its changes of log, so the two copies add 2% at most. */
+    /**
+     * A checkpoint is due only once the log has grown by this multiple of the checkpoint's size, so its two copies add
+     * at most 2% to the written bytes.
+     */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 100;
 
-    /** A frame of this many sealed replicas, or 4 times as many extents, has about 250 KB. */
+    /** A frame of this many sealed replicas, or 4 times as many extents, has at most about 250 KB. */
     private static final int FRAME_REPLICA_COUNT = 4096;
 
     private static final int EXTENTS_PER_REPLICA = 4;
@@ -149,9 +151,7 @@ final class Checkpointer {
         if (replicas.isEmpty()) {
             return completedFuture(null);
         }
-        Checkpoint.Builder frame = Checkpoint.newBuilder().setIsPartial(true);
-        CompletableFuture<Void> appended = target.appendFrame(() -> encodeFrame(
-                frame, Lists.transform(replicas, replica -> new ReplicaState(replica.createEntry(), null))));
+        CompletableFuture<Void> appended = target.appendFrame(() -> PackedReplicas.encodeFrame(replicas));
         // A short frame ends the pass, which new seals could otherwise prolong without limit.
         return replicas.size() < FRAME_REPLICA_COUNT
                 ? appended

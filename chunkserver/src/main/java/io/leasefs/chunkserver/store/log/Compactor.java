@@ -32,13 +32,22 @@ final class Compactor {
     private static final double MAX_LIVE_FRACTION = 0.7;
     private static final double MAX_LIVE_FRACTION_WHEN_URGENT = 0.95;
 
+    /** The disk then has little time to spare, and most of what compaction would move is deleted before it must move. */
+    private static final double MAX_LIVE_FRACTION_DURING_WRITE_BEHIND = 0.15;
+
     /** Unless it is urgent, the segments that qualify must hold this share of the stored bytes in dead bytes. */
     private static final double MIN_DEAD_FRACTION = 0.125;
 
     /** Compaction is urgent when the log holds this many dead bytes per byte that packets may still use. */
     private static final int MAX_DEAD_BYTES_PER_FREE_BYTE = 2;
 
-    /** A round empties up to this many segments' worth, because it searches the whole catalog for their replicas. */
+    /** The same for its live bytes under random deletions, which fill the free space while compaction empties the log. */
+    private static final int MAX_DYING_BYTES_PER_FREE_BYTE = 8;
+
+    /**
+     * A round empties up to the size of this many segments. It handles several at once, because it searches the whole
+     * catalog for their replicas.
+     */
     private static final int ROUND_SEGMENT_COUNT = 16;
 
     /** Whole replicas take several times their bytes in the selected segments, and must fit in half of the free space. */
@@ -47,6 +56,9 @@ final class Compactor {
     /** The two syncs of a smaller dedicated file would cost more than moving it within the log several times. */
     private static final int MIN_DEDICATED_BYTES = 1 << 20;
 
+    /** With less free and dead space, compaction would move the open replicas that are written behind again and again. */
+    private static final int MIN_JOURNAL_SEGMENT_COUNT = 24;
+
     private static final int MAX_EAGER_REPLICA_COUNT = 64;
 
     /** The segments that one round empties. */
@@ -54,15 +66,29 @@ final class Compactor {
 
     private final OpenLog log;
     private final DedicatedFiles dedicatedFiles;
+    private final WriteBehindPolicy policy;
     private final long segmentBytes;
 
     /** The replicas that move although their segments are not sparse. */
     private final LongLinkedOpenHashSet eagerSerialNumbers = new LongLinkedOpenHashSet();
 
-    Compactor(OpenLog log, DedicatedFiles dedicatedFiles, long segmentBytes) {
+    Compactor(OpenLog log, DedicatedFiles dedicatedFiles, WriteBehindPolicy policy, long segmentBytes) {
+        this.policy = policy;
         this.log = log;
         this.dedicatedFiles = dedicatedFiles;
         this.segmentBytes = segmentBytes;
+    }
+
+    /** Returns the size from which a replica may have a dedicated file. */
+    long getMinDedicatedBytes() {
+        return Math.min(MIN_DEDICATED_BYTES, segmentBytes / 4);
+    }
+
+    void recordSpace(DiskSpace space) {
+        SegmentTable table = log.catalog().getSegments();
+        long slackBytes = space.getUnreservedBytes() + sumDeadBytes(table.listSegments());
+        policy.recordUsage(
+                space.capacityBytes(), table.getLiveBytes(), slackBytes >= MIN_JOURNAL_SEGMENT_COUNT * segmentBytes);
     }
 
     /** Queues a replica for {@link #extractEagerReplicas}, and returns false if it cannot have a dedicated file now. */
@@ -96,8 +122,10 @@ final class Compactor {
         long availableBytes = space.availableBytes();
         SegmentTable table = log.catalog().getSegments();
         List<Segment> segments = table.listSegments();
-        boolean isUrgent = sumDeadBytes(segments) > MAX_DEAD_BYTES_PER_FREE_BYTE * space.getUnreservedBytes();
-        double maxLiveFraction = isUrgent ? MAX_LIVE_FRACTION_WHEN_URGENT : MAX_LIVE_FRACTION;
+        boolean isUrgent = isSpaceNeeded(space, segments);
+        double normalLiveFraction =
+                log.writeBehindSerialNumbers().isEmpty() ? MAX_LIVE_FRACTION : MAX_LIVE_FRACTION_DURING_WRITE_BEHIND;
+        double maxLiveFraction = isUrgent ? MAX_LIVE_FRACTION_WHEN_URGENT : normalLiveFraction;
         List<Segment> candidates = new ArrayList<>(segments);
         candidates.removeIf(segment -> segment.liveBytes == 0 || segment.getLiveFraction() > maxLiveFraction);
         long storedBytes = table.getDedicatedBytes()
@@ -106,8 +134,8 @@ final class Compactor {
         if (sumDeadBytes(candidates) >= Math.max(segmentBytes / 16.0, isUrgent ? 0 : storedBytes * MIN_DEAD_FRACTION)) {
             candidates.sort(Comparator.<Segment>comparingInt(segment -> segment.failedRoundCount)
                     .thenComparingDouble(Segment::getLiveFraction));
-            long roundBytes =
-                    Math.min(availableBytes / FREE_BYTES_PER_SELECTED_BYTE, ROUND_SEGMENT_COUNT * segmentBytes);
+            long roundBytes = Math.min(
+                    space.getUnreservedBytes() / FREE_BYTES_PER_SELECTED_BYTE, ROUND_SEGMENT_COUNT * segmentBytes);
             long selectedBytes = 0;
             for (Segment segment : candidates) {
                 selectedBytes += segment.liveBytes;
@@ -137,6 +165,14 @@ final class Compactor {
                 .thenApply(_ -> recordOutcome(round));
     }
 
+    private boolean isSpaceNeeded(DiskSpace space, List<Segment> segments) {
+        long liveBytes =
+                segments.stream().mapToLong(segment -> segment.liveBytes).sum();
+        return sumDeadBytes(segments) > MAX_DEAD_BYTES_PER_FREE_BYTE * space.getUnreservedBytes()
+                || (policy.hasRandomDeletions()
+                        && liveBytes > MAX_DYING_BYTES_PER_FREE_BYTE * space.getUnreservedBytes());
+    }
+
     private CompletableFuture<Void> moveReplicas(List<CatalogEntry> entries, Round round) {
         var extractedEntries = new ArrayDeque<Sealed>();
         var otherSerialNumbers = new ArrayDeque<Long>();
@@ -145,6 +181,7 @@ final class Compactor {
             long replicaBytes = entry.countOccupiedBytes();
             if (entry instanceof Sealed sealed && isExtractable(sealed) && replicaBytes <= remainingBytes) {
                 extractedEntries.add(sealed);
+
                 remainingBytes -= replicaBytes;
             } else {
                 otherSerialNumbers.add(entry.serialNumber());
@@ -156,10 +193,11 @@ final class Compactor {
     /** Only the defragmenter moves replicas concurrently, and a dedicated file must be a replica's last location. */
     private boolean isExtractable(Sealed entry) {
         long replicaBytes = entry.countOccupiedBytes();
-        return replicaBytes >= Math.min(MIN_DEDICATED_BYTES, segmentBytes / 4)
+        return replicaBytes >= getMinDedicatedBytes()
                 && replicaBytes <= Integer.MAX_VALUE
                 && !entry.hasDedicatedFile()
                 && !entry.isCorrupt()
+                && !log.writeBehindSerialNumbers().contains(entry.serialNumber())
                 && !Defragmenter.isFragmented(entry)
                 && dedicatedFiles.canCreateFile(entry.serialNumber());
     }

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files that each hold one sealed replica, which compaction has moved out of the log. Deleting such a replica frees
+ * The files that each hold one sealed replica, which compaction or write-behind has taken out of the log. Deleting such a replica frees
  * its space at once, so it is never moved again. The catalog is the inventory: start-up does not wait for a listing, and
  * a file that no entry refers to is an orphan. Confined to the store's loop.
  */

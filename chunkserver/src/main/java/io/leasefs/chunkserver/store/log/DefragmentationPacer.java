@@ -19,7 +19,10 @@ final class DefragmentationPacer implements GroupMover.StepPacer {
     /** A step is charged at least a hard disk's time with seeks, because a cache or a burst credit hides its cost. */
     private static final long MIN_NANOS_PER_BYTE = 20;
 
-    /** Several times the copies of one group. A large disk that retention keeps nearly full has more. */
+    /**
+     * The free space that defragmentation requires: several times the bytes that one group copies. A large disk has
+     * more than this even while retention keeps it nearly full.
+     */
     private static final long SUFFICIENT_FREE_BYTES = 8L << 30;
 
     private static final Duration MAX_PAUSE = Duration.ofSeconds(2);

@@ -64,6 +64,16 @@ final class Defragmenter {
         }
     }
 
+    /** Queues those of {@code replicas} that are fragmented, and unpacks no other. */
+    void addSealedReplicas(List<SealedLogReplica> replicas) {
+        var cursor = new PackedLocation.Cursor();
+        for (SealedLogReplica replica : replicas) {
+            if (cursor.moveTo(replica.getLocation()).getFragmentCount() >= MIN_SEALED_FRAGMENT_COUNT) {
+                addReplica(replica.createEntry());
+            }
+        }
+    }
+
     void removeReplica(long serialNumber) {
         pendingSerialNumbers.remove(serialNumber);
     }

@@ -19,7 +19,7 @@ final class LogLoader {
     /** The size of the sequential reads at start-up. */
     static final int READ_BYTES = 4 << 20;
 
-    /** Two batches hold less. The packets after a longer gap are not searched. */
+    /** This limit exceeds the size of two batches. The packets after a longer gap are not searched for. */
     private static final int MAX_LOST_BYTES = 20 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
@@ -88,6 +88,7 @@ final class LogLoader {
                 segment.sizeBytes = record.getSizeBytes();
             }
         }
+        catalog.addSealedReplicas(frame);
         catalog.raiseSerialNumber(frame.getLastSerialNumber());
         for (LogRecord record : frame.getRecordsList()) {
             if (record.hasSeal()) {
@@ -123,10 +124,11 @@ final class LogLoader {
                         cutAtImplausibleExtent(entry.extents(), catalog.getSegments())));
             }
         }
+        var cursor = new PackedLocation.Cursor();
         for (SealedLogReplica replica : catalog.listSealedReplicas()) {
-            Sealed entry = replica.createEntry();
-            if (!catalog.getSegments().containsFootprint(entry.computeFootprint())) {
-                catalog.applyRecord(entry.createRecord().setIsCorrupt(true).build());
+            if (!catalog.getSegments().containsFootprint(cursor.moveTo(replica.getLocation()))) {
+                catalog.applyRecord(
+                        replica.createEntry().createRecord().setIsCorrupt(true).build());
             }
         }
     }

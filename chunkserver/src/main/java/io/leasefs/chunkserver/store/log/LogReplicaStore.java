@@ -20,6 +20,7 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private @Nullable OpenLog log;
     private @Nullable SpaceReclaimer reclaimer;
     private @Nullable Defragmenter defragmenter;
+    private @Nullable WriteBehind writeBehind;
 
     public LogReplicaStore(
             EventLoop loop,
@@ -122,10 +124,17 @@ public final class LogReplicaStore implements ReplicaStore {
     @Override
     public void stopMaintenance() {
         maintenanceLoop.stopTimers();
+        if (writeBehind != null) {
+            writeBehind.cancelAllStreams();
+        }
     }
 
     OpenLog getLog() {
         return requireNonNull(log, "the store is not loaded");
+    }
+
+    WriteBehind getWriteBehind() {
+        return requireNonNull(writeBehind, "the store is not loaded");
     }
 
     Defragmenter getDefragmenter() {
@@ -137,6 +146,7 @@ public final class LogReplicaStore implements ReplicaStore {
      * returns after a restart, it is either whole or marked corrupt. Start-up would not notice a missing dedicated file, so a replica that has one stays.
      */
     CompletableFuture<Void> deleteReplica(long serialNumber) {
+        getWriteBehind().cancelStream(serialNumber);
         return getLog().writer()
                 .writeRecord(
                         LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true))
@@ -170,24 +180,37 @@ public final class LogReplicaStore implements ReplicaStore {
                 catalog,
                 new LogReader(attachedDisk.disk(), allocator, catalog),
                 writer,
-                new IndexCommitter(writer, catalog.getSegments()));
+                new IndexCommitter(writer, catalog.getSegments()),
+                new LongOpenHashSet());
         var dedicatedFiles = new DedicatedFiles(openLog);
+        var policy = new WriteBehindPolicy(compactionMode);
         catalog.setDeletionListener(entry -> {
             if (entry instanceof Sealed sealed && sealed.hasDedicatedFile()) {
                 dedicatedFiles.deleteFile(entry.serialNumber());
             }
+            if (entry instanceof Sealed) {
+                policy.recordDeletion(catalog.getLastSerialNumber() - entry.serialNumber(), entry.countOccupiedBytes());
+            }
         });
         long checkpointIntervalBytes =
                 Math.min(MAX_SEGMENTS_PER_CHECKPOINT * segmentBytes, MAX_CHECKPOINT_INTERVAL_BYTES);
+        var compactor = new Compactor(openLog, dedicatedFiles, policy, segmentBytes);
         var spaceReclaimer = new SpaceReclaimer(
                 openLog,
                 new Checkpointer(openLog, loadedLog, checkpointIntervalBytes),
-                new Compactor(openLog, dedicatedFiles, segmentBytes),
+                compactor,
                 dedicatedFiles,
                 () -> getDefragmenter().isMoving());
         log = openLog;
         reclaimer = spaceReclaimer;
         defragmenter = new Defragmenter(openLog, spaceReclaimer::recordDeletion);
+        writeBehind = new WriteBehind(
+                openLog, dedicatedFiles, allocator, policy, compactor.getMinDedicatedBytes(), serialNumber -> {
+                    if (compactionMode == CompactionMode.EAGER) {
+                        spaceReclaimer.extractEagerly(serialNumber);
+                    }
+                    spaceReclaimer.requestStep();
+                });
         return loadInventory().thenApply(replicas -> {
             LOG.info(
                     "Disk {} took {} ms for its checkpoint and replay, and {} ms to verify {} open replicas",
@@ -197,7 +220,7 @@ public final class LogReplicaStore implements ReplicaStore {
                     catalog.listUnsealedEntries().size());
             spaceReclaimer.start();
             catalog.listUnsealedEntries().forEach(getDefragmenter()::addReplica);
-            catalog.listSealedReplicas().forEach(replica -> getDefragmenter().addReplica(replica.createEntry()));
+            getDefragmenter().addSealedReplicas(catalog.listSealedReplicas());
             if (compactionMode == CompactionMode.EAGER) {
                 catalog.listSealedReplicas()
                         .forEach(replica -> spaceReclaimer.extractEagerly(replica.getSerialNumber()));

@@ -32,10 +32,10 @@ final class LogWriter {
     /** A batch of this size has amortized its sync, so the next one follows at once. */
     private static final int MAX_PACED_BATCH_BYTES = 4 << 20;
 
-    /** Bulk bytes stay out of a batch with urgent requests, unless they have done so this many times in a row. */
+    /** Bulk bytes stay out of a batch with urgent requests, unless they have been left out this many times in a row. */
     private static final int MAX_SKIPPED_SLICE_COUNT = 3;
 
-    /** More queued appends than this that each fill a slice are a backlog. */
+    /** The queue counts as a backlog if it has more than this many appends that each fill a slice. */
     private static final int MAX_LARGE_APPEND_COUNT = 2;
 
     /** Charged per request, so that the byte limits bound the table too. */

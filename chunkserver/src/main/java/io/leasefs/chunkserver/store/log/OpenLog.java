@@ -3,16 +3,23 @@ package io.leasefs.chunkserver.store.log;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 
-/** The parts of a loaded {@link LogReplicaStore} that its replicas and its background work share. */
+/**
+ * The parts of a loaded {@link LogReplicaStore} that its replicas and its background work share.
+ *
+ * @param writeBehindSerialNumbers the replicas whose dedicated files {@link WriteBehind} owns; once they are sealed,
+ *     nothing else moves them
+ */
 record OpenLog(
         EventLoop loop,
         AttachedDisk attachedDisk,
         Catalog catalog,
         LogReader reader,
         LogWriter writer,
-        IndexCommitter indexCommitter) {
+        IndexCommitter indexCommitter,
+        LongSet writeBehindSerialNumbers) {
     /** Runs {@code task} on the disk's background executor, and completes the result on the loop. */
     <T> CompletableFuture<T> runInBackground(DiskTasks.Task<T> task) {
         return DiskTasks.submitTask(attachedDisk.backgroundExecutor(), loop, task);

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.leasefs.chunkserver.wire.SealRecord;
@@ -7,8 +8,8 @@ import java.io.IOException;
 import java.util.Arrays;
 
 /**
- * The fields of a seal record that a move changes, in about 30 bytes of memory. The message takes about 200. The format
- * is not stored.
+ * The fields of a seal record that a move changes, in about 30 bytes of memory. The message takes about 200. A checkpoint
+ * stores this form too.
  */
 final class PackedLocation {
     private static final int MAX_FIXED_BYTES = 24;
@@ -38,21 +39,64 @@ final class PackedLocation {
     }
 
     static SealRecord.Builder unpackLocation(byte[] bytes) {
-        CodedInputStream input = CodedInputStream.newInstance(bytes);
-        try {
-            SealRecord.Builder seal = SealRecord.newBuilder()
-                    .setIndexAddress(input.readUInt64())
-                    .setIndexLength(input.readUInt32())
-                    .setIndexChecksum(input.readFixed32())
-                    .setFragmentCount(input.readUInt32());
-            int segment = Addresses.getSegment(seal.getIndexAddress());
-            while (!input.isAtEnd()) {
-                segment += input.readSInt32();
-                seal.addFootprint(Addresses.createAddress(segment, Integer.toUnsignedLong(input.readUInt32())));
+        var cursor = new Cursor().moveTo(bytes);
+        SealRecord.Builder seal = SealRecord.newBuilder()
+                .setIndexAddress(cursor.indexAddress)
+                .setIndexLength(cursor.indexLength)
+                .setIndexChecksum(cursor.indexChecksum)
+                .setFragmentCount(cursor.fragmentCount);
+        while (cursor.hasNextUsage()) {
+            seal.addFootprint(cursor.readUsage());
+        }
+        return seal;
+    }
+
+    /** Reads one location after another without an allocation. A truncated one causes a runtime exception. */
+    static final class Cursor {
+        private byte[] bytes = {};
+        private int position;
+        private int segment;
+        private long indexAddress;
+        private int indexLength;
+        private int indexChecksum;
+        private int fragmentCount;
+
+        Cursor moveTo(byte[] location) {
+            bytes = location;
+            position = 0;
+            indexAddress = readVarint();
+            indexLength = (int) readVarint();
+            indexChecksum =
+                    Ints.fromBytes(bytes[position + 3], bytes[position + 2], bytes[position + 1], bytes[position]);
+            position += Integer.BYTES;
+            fragmentCount = (int) readVarint();
+            segment = Addresses.getSegment(indexAddress);
+            return this;
+        }
+
+        int getFragmentCount() {
+            return fragmentCount;
+        }
+
+        boolean hasNextUsage() {
+            return position < bytes.length;
+        }
+
+        /** Returns the next element of the footprint. */
+        long readUsage() {
+            segment += CodedInputStream.decodeZigZag32((int) readVarint());
+            return Addresses.createAddress(segment, Integer.toUnsignedLong((int) readVarint()));
+        }
+
+        private long readVarint() {
+            long value = 0;
+            for (int shift = 0; ; shift += 7) {
+                byte next = bytes[position++];
+                value |= (next & 0x7FL) << shift;
+                if (next >= 0) {
+                    return value;
+                }
             }
-            return seal;
-        } catch (IOException error) {
-            throw new IllegalStateException("a packed location of " + bytes.length + " bytes is truncated", error);
         }
     }
 }

@@ -101,13 +101,17 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
 
     /**
      * Returns whether the replica was deleted, sealed or given another index since this move began. The segments of an
-     * old index may be gone, so a new index must never be derived from it.
+     * old index may be gone, so a new index must never be derived from it. A dedicated file is a
+     * replica's last location, so a sealed replica that has one, or is about to, is not moved either.
      */
     boolean isObsolete() {
         return switch (log.catalog().findEntry(entry.serialNumber())) {
             case Sealed current ->
-                !(entry instanceof Sealed sealed
-                        && sealed.seal().getIndexAddress() == current.seal().getIndexAddress());
+                current.hasDedicatedFile()
+                        || log.writeBehindSerialNumbers().contains(entry.serialNumber())
+                        || !(entry instanceof Sealed sealed
+                                && sealed.seal().getIndexAddress()
+                                        == current.seal().getIndexAddress());
             case Unsealed _ -> false;
             case null -> true;
         };

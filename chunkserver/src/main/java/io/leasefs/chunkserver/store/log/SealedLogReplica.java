@@ -30,13 +30,29 @@ final class SealedLogReplica implements SealedReplica {
     private volatile boolean isCorrupt;
 
     SealedLogReplica(LogReplicaStore store, Sealed entry) {
-        this.store = store;
-        this.serialNumber = entry.serialNumber();
-        this.fileId = entry.seal().getFileId();
-        this.chunkIndex = entry.seal().getChunkIndex();
-        this.version = entry.seal().getVersion();
-        this.location = PackedLocation.packLocation(entry.seal());
+        this(
+                store,
+                entry.serialNumber(),
+                entry.seal().getFileId(),
+                entry.seal().getChunkIndex(),
+                entry.seal().getVersion(),
+                PackedLocation.packLocation(entry.seal()));
         this.isCorrupt = entry.isCorrupt();
+    }
+
+    SealedLogReplica(
+            LogReplicaStore store, long serialNumber, long fileId, int chunkIndex, long version, byte[] location) {
+        this.store = store;
+        this.serialNumber = serialNumber;
+        this.fileId = fileId;
+        this.chunkIndex = chunkIndex;
+        this.version = version;
+        this.location = location;
+    }
+
+    /** Returns a {@link PackedLocation}, which the caller must not change. */
+    byte[] getLocation() {
+        return location;
     }
 
     long getSerialNumber() {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ final class SegmentTable {
         }
     }
 
-    private final Int2ObjectAVLTreeMap<Segment> segments = new Int2ObjectAVLTreeMap<>();
+    /** A hash table, because a start looks up every segment of every replica. */
+    private final Int2ObjectOpenHashMap<Segment> segments = new Int2ObjectOpenHashMap<>();
+
+    private final Int2ObjectAVLTreeMap<Segment> sortedSegments = new Int2ObjectAVLTreeMap<>();
     private long dedicatedBytes;
 
     /** Returns the live bytes of all dedicated files. */
@@ -43,8 +47,16 @@ final class SegmentTable {
         return dedicatedBytes;
     }
 
+    /** Returns the live bytes of all segments and dedicated files. */
+    long getLiveBytes() {
+        return dedicatedBytes
+                + segments.values().stream()
+                        .mapToLong(segment -> segment.liveBytes)
+                        .sum();
+    }
+
     Segment addSegment(int number) {
-        return segments.computeIfAbsent(number, Segment::new);
+        return segments.computeIfAbsent(number, _ -> sortedSegments.computeIfAbsent(number, Segment::new));
     }
 
     @Nullable
@@ -54,21 +66,22 @@ final class SegmentTable {
 
     void removeSegment(int number) {
         segments.remove(number);
+        sortedSegments.remove(number);
     }
 
     /** Returns the segments in ascending order. */
     List<Segment> listSegments() {
-        return List.copyOf(segments.values());
+        return List.copyOf(sortedSegments.values());
     }
 
     /** Returns the segments from {@code firstNumber} on, in ascending order. */
     List<Segment> listSegments(int firstNumber) {
-        return List.copyOf(segments.tailMap(firstNumber).values());
+        return List.copyOf(sortedSegments.tailMap(firstNumber).values());
     }
 
-    boolean containsFootprint(long[] footprint) {
-        for (long usage : footprint) {
-            int number = Addresses.getSegment(usage);
+    boolean containsFootprint(PackedLocation.Cursor location) {
+        while (location.hasNextUsage()) {
+            int number = Addresses.getSegment(location.readUsage());
             if (number != Addresses.DEDICATED_SEGMENT && !segments.containsKey(number)) {
                 return false;
             }

@@ -24,10 +24,16 @@ final class SpaceReclaimer {
     private static final Duration STEP_DELAY = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
-    /** While deletions go on, compaction waits up to this many steps: it would copy replicas that are about to go. */
+    /**
+     * While deletions go on, compaction waits up to this many steps: it would copy replicas that are about to be
+     * deleted.
+     */
     private static final int MAX_POSTPONEMENT_COUNT = 120;
 
-    /** The same while the defragmenter moves replicas, which empties the same segments without delaying flushes. */
+    /**
+     * Compaction waits up to this many steps while the defragmenter moves replicas, which empties the same segments
+     * without delaying flushes.
+     */
     private static final int MAX_DEFRAGMENTATION_POSTPONEMENT_COUNT = 1200;
 
     private final OpenLog log;
@@ -78,7 +84,7 @@ final class SpaceReclaimer {
         requestStep();
     }
 
-    private void requestStep() {
+    void requestStep() {
         hasNewRequest = true;
         if (!isRunning) {
             isRunning = true;
@@ -122,6 +128,7 @@ final class SpaceReclaimer {
     /** Returns whether there was anything to do. */
     private CompletableFuture<Boolean> runStep(DiskSpace space) {
         hasNewRequest = false;
+        compactor.recordSpace(space);
         int activeSegment = Addresses.getSegment(log.writer().getNextAddress());
         // An active segment without payload bytes may be the spare one, which a full disk cannot replace.
         List<Segment> deadSegments = log.catalog().getSegments().listSegments().stream()

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * space, so fences and deletions are still logged. Methods block.
  */
 record SpareSegment(Disk disk, long segmentBytes) {
-    private static final String NAME = "spare";
-    private static final String PATH = Addresses.DIRECTORY + "/" + NAME;
+    private static final String PATH = Addresses.DIRECTORY + "/spare";
     private static final String TEMPORARY_PATH = PATH + ".temporary";
     private static final int MAX_SPARE_BYTES = 4 << 20;
 
@@ -46,7 +45,13 @@ record SpareSegment(Disk disk, long segmentBytes) {
         return disk.openFile(segmentPath);
     }
 
-    private boolean exists() throws IOException {
-        return disk.listDirectory(Addresses.DIRECTORY).contains(NAME);
+    /** Does not list the directory, which has over 20,000 names on a full disk. A file that cannot be opened is replaced. */
+    private boolean exists() {
+        try {
+            disk.openFile(PATH).close();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

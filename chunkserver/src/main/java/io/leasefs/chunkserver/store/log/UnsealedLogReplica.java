@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.packet.AbstractUnsealedReplica;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
@@ -83,7 +84,12 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
             log.catalog().setIndexSource(serialNumber, this::findIntactIndex);
         }
         store.getDefragmenter().recordAppend((Unsealed) getEntry());
-        return log.writer().writePackets(serialNumber, position, packets, isCopy || !isUrgent);
+        if (!isCopy) {
+            store.getWriteBehind().recordAppend(serialNumber, position, packets);
+        }
+        return log.writer()
+                .writePackets(serialNumber, position, packets, isCopy || !isUrgent)
+                .thenRun(() -> store.getWriteBehind().writeBufferedBytes(serialNumber));
     }
 
     /** A large flush takes twice the share of bulk bytes, but no more, because other flushes wait for its batch. */
@@ -123,6 +129,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         return log.indexCommitter()
                 .commitIndex(serialNumber, getChunkId(), getVersion(), getExtents(), sealedIndex)
                 .thenApply(_ -> {
+                    store.getWriteBehind().recordSeal((Sealed) getEntry(), sealedIndex);
                     store.getDefragmenter().addReplica(getEntry());
                     return log.catalog().getSealedReplica(serialNumber);
                 });

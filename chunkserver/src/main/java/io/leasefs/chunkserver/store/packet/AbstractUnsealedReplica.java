@@ -41,7 +41,10 @@ import org.slf4j.LoggerFactory;
 public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(AbstractUnsealedReplica.class);
 
-    /** Above the flush interval of a recording, whose packets then cost one sync per flush. */
+    /**
+     * The deferral lasts longer than the flush interval of a recording, so that its packets cost only one sync per
+     * flush.
+     */
     private static final Duration MAX_DEFERRAL = Duration.ofMillis(1500);
 
     /** A blocking read of the stored packets. */

@@ -11,7 +11,10 @@ import java.util.Queue;
  * all before it urgent, because a replica has no gaps.
  */
 final class AppendQueue {
-    /** Above one second of a mean feed, so that its flush does not find a write of its own in progress. */
+    /**
+     * This limit exceeds one second of a mean feed, so that a flush does not wait behind a write of its own deferred
+     * packets.
+     */
     private static final int MAX_DEFERRED_BYTES = 2 << 20;
 
     private final Queue<ByteBuf> messages = new ArrayDeque<>(2);

@@ -88,8 +88,9 @@ final class PacketScanner {
     }
 
     /**
-     * An interrupted write leaves a packet that is cut short, or whose unwritten sectors read as zeros. That packet was never
-     * acknowledged, so it is no damage. A complete packet that fails its checksum may have been.
+     * An interrupted write leaves a packet that is cut short, or whose unwritten sectors read as zeros. That packet was
+     * never acknowledged, so it does not count as damage. A complete packet that fails its checksum may have been
+     * acknowledged.
      */
     private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
         int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), MAX_PACKET_BYTES);

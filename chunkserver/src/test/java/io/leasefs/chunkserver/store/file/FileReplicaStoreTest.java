@@ -1,13 +1,22 @@
 package io.leasefs.chunkserver.store.file;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leasefs.chunkserver.store.AbstractReplicaStoreTest;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
+import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.testkit.SimulatedDisk.Operation;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
     /** Keeps few files open, so that the suite also covers replicas beyond that limit. */
@@ -26,5 +35,34 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
     @Override
     public StoreFixture.StoreType getStoreType() {
         return new FileStoreType();
+    }
+
+    @Test
+    void keepsEmptyReplicaWithoutFileSystemJournal() {
+        var fixture = new StoreFixture(getStoreType(), 1, null);
+        fixture.simulatedDisk.disableJournal();
+        fixture.createReplica();
+
+        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getHeader())
+                .isEqualTo(StoreFixture.HEADER);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SYNC_FILE", "SYNC_DIRECTORY"})
+    void leavesNoFileAfterFailedCreation(Operation.Type failedType) {
+        var fixture = new StoreFixture(getStoreType(), 1, null);
+        fixture.simulatedDisk.observeOperations(operation -> {
+            if (operation.type() == failedType) {
+                fixture.simulatedDisk.setFailed(true);
+            }
+        });
+        CompletableFuture<UnsealedReplica> creation = fixture.store.createReplica(StoreFixture.HEADER);
+        fixture.waitUntil(creation::isDone);
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        fixture.simulatedDisk.setFailed(false);
+        fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(creation).isCompletedExceptionally();
+        assertThat(fixture.simulatedDisk.listFileSizes()).isEmpty();
     }
 }

@@ -36,8 +36,9 @@ public final class GroupRestore {
                         .formatted(address));
             }
         }
-        // No group has used a term per millisecond or an index per microsecond. A member of an earlier group that
-        // returns is therefore behind in both, and receives the image instead of matching entries of its own log.
+        // The term is the wall clock in milliseconds, and the index the wall clock in microseconds. No group advances
+        // that fast. A member of an earlier group that returns is therefore behind in both, and receives the image
+        // instead of matching entries of its own log.
         long timeMillis = System.currentTimeMillis();
         SnapshotMeta position = SnapshotMeta.newBuilder()
                 .setLastIncludedTerm(timeMillis)

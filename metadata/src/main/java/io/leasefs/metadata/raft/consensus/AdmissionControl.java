@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class AdmissionControl {
     private static final long THROTTLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Measurements, of which there are ten per second. Covers two attempts to hand leadership over. */
+    /**
+     * A number of measurements, of which there are ten per second. That time covers two attempts to transfer the
+     * leadership.
+     */
     private static final int MAX_SHORTAGE_COUNT = 50;
 
     private final MemberContext context;

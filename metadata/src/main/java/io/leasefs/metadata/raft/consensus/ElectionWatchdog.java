@@ -13,7 +13,10 @@ import java.util.function.LongConsumer;
 final class ElectionWatchdog {
     static final long MIN_TIMEOUT_MILLIS = 200;
 
-    /** Above JRaft's own timeout, until which another follower refuses a pre-vote unless its watchdog has fired. */
+    /**
+     * This timeout exceeds JRaft's own, until whose end another follower refuses a pre-vote unless its watchdog has
+     * fired.
+     */
     static final long MAX_TIMEOUT_MILLIS = RaftSettings.ELECTION_TIMEOUT_MILLIS + 50;
 
     static final long RETRY_INTERVAL_MILLIS = 40;
@@ -24,6 +27,9 @@ final class ElectionWatchdog {
      */
     static final int MAX_ATTEMPT_COUNT = 5;
 
+    /** The timeout after a leader has yielded. It leaves time for that leader's last appends to arrive. */
+    static final long YIELDED_TIMEOUT_MILLIS = 20;
+
     private static final double GAP_HALF_LIFE_MILLIS = 5000;
 
     private final LongConsumer timeoutHandler;
@@ -33,16 +39,25 @@ final class ElectionWatchdog {
     private long checkMillis;
     private long attemptMillis;
     private int attemptCount;
+    private long yieldedUntilMillis = Long.MIN_VALUE;
 
     /** @param timeoutHandler receives the time of the last contact */
     ElectionWatchdog(LongConsumer timeoutHandler) {
         this.timeoutHandler = timeoutHandler;
     }
 
+    /** Shortens the timeout for {@link #MIN_TIMEOUT_MILLIS}, unless {@code yieldedTerm} has ended. */
+    void expectSilence(long yieldedTerm, long nowMillis) {
+        if (yieldedTerm == term) {
+            yieldedUntilMillis = nowMillis + MIN_TIMEOUT_MILLIS;
+        }
+    }
+
     void checkSilence(long currentTerm, long lastContactMillis, long nowMillis) {
         if (currentTerm != term) {
             // A new leader is busy with its clients' connections.
             term = currentTerm;
+            yieldedUntilMillis = Long.MIN_VALUE;
             recordGap(MAX_TIMEOUT_MILLIS);
         } else {
             longestGapMillis *= Math.pow(0.5, (double) (nowMillis - checkMillis) / GAP_HALF_LIFE_MILLIS);
@@ -53,9 +68,11 @@ final class ElectionWatchdog {
             contactMillis = lastContactMillis;
             attemptCount = 0;
         }
+        long timeoutMillis = nowMillis < yieldedUntilMillis
+                ? YIELDED_TIMEOUT_MILLIS
+                : Math.clamp((long) (2 * longestGapMillis), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         boolean isDue = attemptCount == 0
-                ? nowMillis - contactMillis
-                        >= Math.clamp((long) (2 * longestGapMillis), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
+                ? nowMillis - contactMillis >= timeoutMillis
                 : nowMillis - attemptMillis >= RETRY_INTERVAL_MILLIS;
         if (isDue && attemptCount < MAX_ATTEMPT_COUNT) {
             attemptCount++;

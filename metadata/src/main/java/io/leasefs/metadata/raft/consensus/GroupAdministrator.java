@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.base.Throwables;
 import io.leasefs.metadata.raft.RaftSettings;
+import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's transfer of its leadership, and its changes of the membership. Both block, and may be repeated. */
 final class GroupAdministrator {
@@ -78,11 +80,28 @@ final class GroupAdministrator {
     }
 
     /**
-     * Falls silent for longer than the followers' election timeout. Unlike a transfer, that needs no round trip over a slow
-     * link. If nobody is elected, this member goes on leading.
+     * Falls silent for longer than the followers' election timeout, and tells them not to wait for it. Unlike a transfer,
+     * that needs no round trip over a slow link. If nobody is elected, this member goes on leading.
      */
-    void giveWay() {
+    void giveWay(long term, List<String> members) {
         transport.suspendAppends(SILENCE_DURATION);
+        ProbeRequest notice = ProbeRequest.newBuilder().setYieldedTerm(term).build();
+        members.stream().filter(member -> !member.equals(address)).forEach(peer -> transport.probePeer(peer, notice));
+    }
+
+    /** Completes with the first of {@code members} that has applied {@code index}, or with null once all have answered. */
+    CompletableFuture<@Nullable String> findPeerAtIndex(List<String> members, long index) {
+        var result = new CompletableFuture<@Nullable String>();
+        var _ = CompletableFuture.allOf(members.stream()
+                        .filter(member -> !member.equals(address))
+                        .map(peer -> transport.probePeer(peer).thenAccept(response -> {
+                            if (response.getAppliedIndex() >= index) {
+                                result.complete(peer);
+                            }
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> result.complete(null));
+        return result;
     }
 
     /** Commits {@code addresses} by joint consensus. Fails with {@code UNAVAILABLE} while added members are filled. */

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a leader that cannot serve. As a follower it starts an election after the leader's silence, and as a leader
- * it gives way when its link or disk is slow, or its disk is nearly full. It has its own thread, because the member's other periodic work
- * blocks on that disk.
+ * it transfers the leadership when its link or disk is slow, its disk is nearly full, or a follower finishes the replay
+ * first. It has its own thread, because the member's other periodic work blocks on that disk.
  */
 final class LeadershipMonitor implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(LeadershipMonitor.class);
@@ -29,8 +29,13 @@ final class LeadershipMonitor implements AutoCloseable {
     /** Far more entries than are ever in flight, and about a tenth of a second of a replay at full load. */
     static final long MAX_CANDIDATE_BACKLOG = 500;
 
-    /** A member that is behind stands after this silence, because it may have the only complete log. */
+    /**
+     * A member that is behind starts an election after the leader has been silent for this long, because it may have
+     * the only complete log.
+     */
     private static final long MAX_DEFERRAL_MILLIS = 700;
+
+    private static final long REPLAY_CHECK_INTERVAL_MILLIS = 100;
 
     private final MemberContext context;
     private final MemberNode node;
@@ -43,6 +48,7 @@ final class LeadershipMonitor implements AutoCloseable {
     private final SlowLinkDetector slowLinkDetector;
     private final ScheduledExecutorService thread;
     private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
+    private long nextReplayCheckMillis = Long.MIN_VALUE;
     private volatile long nextHandoverMillis = Long.MIN_VALUE;
 
     LeadershipMonitor(
@@ -69,10 +75,21 @@ final class LeadershipMonitor implements AutoCloseable {
                 () -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** A leader serves only after it has applied its whole log, so a member that has just restarted lets the others go first. */
+    /**
+     * A leader serves only after it has applied its whole log, so a member that has just restarted delays its candidacy
+     * in favor of the others.
+     */
     boolean isCandidacyDeferred() {
-        return node.getCommitIndex() - bridge.getAppliedIndex() > MAX_CANDIDATE_BACKLOG
-                && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS;
+        return hasBacklog() && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS;
+    }
+
+    private boolean hasBacklog() {
+        return node.getCommitIndex() - bridge.getAppliedIndex() > MAX_CANDIDATE_BACKLOG;
+    }
+
+    /** Reports that the leader of {@code term} has stopped its heartbeats on purpose. */
+    void onLeaderYielded(long term) {
+        thread.execute(() -> watchdog.expectSilence(term, Utils.monotonicMs()));
     }
 
     private void checkLeadership(List<String> memberAddresses) {
@@ -90,17 +107,20 @@ final class LeadershipMonitor implements AutoCloseable {
                     && nowMillis >= nextHandoverMillis
                     && (isDiskSlow || !admissionControl.hasDiskSpace())) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
-                String reason = isDiskSlow ? "slower than those of the followers" : "nearly full";
+                String reason = isDiskSlow ? "disk is slower than those of the followers" : "disk is nearly full";
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
                         .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
+            } else if (!bridge.isLeader() && hasBacklog()) {
+                checkReplay(memberAddresses, nowMillis);
             } else if (linkCheck.isDone()
                     && nowMillis >= nextHandoverMillis
                     && slowLinkDetector.isLinkSuspected(memberAddresses)) {
+                long term = state.getTerm();
                 linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
                     if (isConfirmed) {
                         nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
-                        administrator.giveWay();
+                        administrator.giveWay(term, memberAddresses);
                         logger.warn(
                                 "The link to the other members is slower than those between them; giving up leadership");
                     }
@@ -111,11 +131,31 @@ final class LeadershipMonitor implements AutoCloseable {
         }
     }
 
+    /** After a restart of all members the election precedes the replay, so its winner may be the last to finish. */
+    private void checkReplay(List<String> memberAddresses, long nowMillis) {
+        if (nowMillis < Math.max(nextReplayCheckMillis, nextHandoverMillis)) {
+            return;
+        }
+        nextReplayCheckMillis = nowMillis + REPLAY_CHECK_INTERVAL_MILLIS;
+        // The commit index also counts the entries that started terms, which no state machine applies.
+        var _ = administrator
+                .findPeerAtIndex(memberAddresses, node.getCommitIndex() - MAX_CANDIDATE_BACKLOG / 10)
+                .thenAcceptAsync(
+                        peer -> {
+                            if (peer != null && hasBacklog() && Utils.monotonicMs() >= nextHandoverMillis) {
+                                nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
+                                Thread.startVirtualThread(
+                                        () -> tryHandOver(peer, "replay is behind that of a follower"));
+                            }
+                        },
+                        thread);
+    }
+
     /** The first peer that answers and has free space gets the leadership. */
     private void tryHandOver(String peer, String reason) {
         try {
             administrator.transferLeadership(peer);
-            logger.warn("The disk is {}; handing leadership to {}", reason, peer);
+            logger.warn("The {}; handing leadership to {}", reason, peer);
         } catch (LeaseFsException error) {
             logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());
         }

@@ -134,6 +134,9 @@ final class MemberService implements AutoCloseable {
     /** Returns the response, or null if it is sent later through {@code reply}. */
     private static @Nullable Message dispatchRequest(RaftMember member, Message request, RpcRequestClosure reply) {
         if (request instanceof ProbeRequest probe) {
+            if (probe.getYieldedTerm() != 0) {
+                member.onLeaderYielded(probe.getYieldedTerm());
+            }
             if (probe.getExcludedAddress().isEmpty()) {
                 return member.answerProbe();
             }

@@ -162,12 +162,17 @@ final class RaftMember implements AutoCloseable {
     ProbeResponse answerProbe() {
         return gate.createResponse(state.getTerm(), getLastPosition(false))
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
                 .build();
     }
 
     CompletableFuture<Long> measureRoundTrip(String excludedAddress) {
         return slowLinkDetector.measureRoundTrip(membership.getAddressesList(), excludedAddress);
+    }
+
+    void onLeaderYielded(long term) {
+        leadershipMonitor.onLeaderYielded(term);
     }
 
     boolean isCandidacyDeferred() {

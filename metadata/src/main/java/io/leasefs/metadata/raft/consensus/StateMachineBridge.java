@@ -27,17 +27,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes JRaft's state machine callbacks to a {@link LogStateMachine} on the event loop.
  *
  * <p>Invariant: a callback returns only after the loop has run it. JRaft's applied index is therefore the loop's,
- * which orders read barriers, leadership changes and images with the entries, and at most one batch is buffered.
+ * which orders read barriers, leadership changes and images with the entries, and at most two batches are buffered.
  * The loop must never wait for JRaft.
  */
 final class StateMachineBridge extends StateMachineAdapter {
     private static final int MAX_BATCH_ENTRY_COUNT = 256;
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** About 4 ms of the loop. Each slice of a full report waits for the queued batches three times. */
+    private static final int MAX_BATCH_BYTES = 64 << 10;
 
     private final MemberContext context;
     private final LogStateMachine stateMachine;
@@ -47,6 +50,9 @@ final class StateMachineBridge extends StateMachineAdapter {
     private volatile String leaderAddress = "";
     private volatile long appliedIndex;
     private volatile boolean isLeader;
+
+    /** Confined to the loop. */
+    private @Nullable Throwable taskFailure;
 
     StateMachineBridge(
             MemberContext context, LogStateMachine stateMachine, StoredState state, ImageScheduler imageScheduler) {
@@ -84,6 +90,8 @@ final class StateMachineBridge extends StateMachineAdapter {
 
     @Override
     public void onApply(Iterator iterator) {
+        // On busy processors each wake-up takes milliseconds, so a replay keeps the loop's next batch queued.
+        CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(null);
         while (iterator.hasNext()) {
             long firstIndex = iterator.getIndex();
             List<ByteString> batch = new ArrayList<>();
@@ -93,9 +101,12 @@ final class StateMachineBridge extends StateMachineAdapter {
                 batch.add(data == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(data.duplicate()));
                 batchBytes += batch.getLast().size();
             }
-            runOnLoop(() -> applyBatch(firstIndex, batch));
+            CompletableFuture<?> currentBatch = startOnLoop(() -> applyBatch(firstIndex, batch));
             imageScheduler.recordEntries(batch.size(), batchBytes);
+            previousBatch.join();
+            previousBatch = currentBatch;
         }
+        previousBatch.join();
     }
 
     private void applyBatch(long firstIndex, List<ByteString> batch) throws IOException {
@@ -182,17 +193,27 @@ final class StateMachineBridge extends StateMachineAdapter {
     }
 
     private void runOnLoop(LoopTask task) {
+        startOnLoop(task).join();
+    }
+
+    /** After a task has failed, the state is unknown, and no later one runs. */
+    private CompletableFuture<?> startOnLoop(LoopTask task) {
         var completion = new CompletableFuture<Boolean>();
         context.loop().execute(() -> {
+            if (taskFailure != null) {
+                completion.completeExceptionally(taskFailure);
+                return;
+            }
             try {
                 task.runTask();
                 completion.complete(true);
             } catch (IOException | RuntimeException | Error e) {
+                taskFailure = e;
                 context.onFatalError().accept(e);
                 completion.completeExceptionally(e);
             }
         });
-        completion.join();
+        return completion;
     }
 
     private interface LoopTask {

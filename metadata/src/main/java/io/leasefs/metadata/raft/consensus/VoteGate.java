@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class VoteGate {
     /**
      * Probe rounds for which silent members are awaited if the quorum includes unverified ones. Two members of five
-     * that return together with old disks would otherwise vouch for each other ahead of a slower, current member.
+     * that return together with old disks would otherwise open each other's gates before a slower member with a current
+     * disk has answered.
      */
     static final int GRACE_ROUND_COUNT = 20;
 
@@ -119,7 +120,10 @@ final class VoteGate {
         return isOpen && term >= termFloor && !position.isBefore(logFloor);
     }
 
-    /** Answers a probe. The floors stand in for whatever this member may have forgotten. */
+    /**
+     * Answers a probe. The response includes the floors, which cover the terms and entries that this member may have
+     * lost.
+     */
     synchronized ProbeResponse.Builder createResponse(long term, LogPosition position) {
         LogPosition reportedPosition = position.isBefore(logFloor) ? logFloor : position;
         return ProbeResponse.newBuilder()

@@ -18,7 +18,10 @@ public final class DiskReserve implements StorageDevice {
     private static final Logger logger = LoggerFactory.getLogger(DiskReserve.class);
     private static final String FILE_NAME = "reserve";
 
-    /** A chunk server leaves a twentieth of its disk free, so on a shared file system it is the first to refuse. */
+    /**
+     * A chunk server leaves a twentieth of its disk free, so on a shared file system it refuses writes before the
+     * metadata server does.
+     */
     private static final int CAPACITY_DIVISOR = 64;
 
     private static final int FILE_DIVISOR = 8;

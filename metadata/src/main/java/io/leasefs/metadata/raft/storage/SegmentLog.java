@@ -179,6 +179,25 @@ public final class SegmentLog implements LogStorage {
         purgeableIndex = firstIndexKept;
     }
 
+    /**
+     * Deletes the oldest segments that end before {@code imageIndex}, but keeps {@code keptBytes} of them for slow
+     * followers. JRaft purges nothing at a start, so a purge that a crash interrupted would wait for the next image.
+     */
+    synchronized void finishPurge(long imageIndex, long keptBytes) throws IOException {
+        List<LogSegment> coveredSegments = segmentsByFirstIndex.values().stream()
+                .filter(segment -> segment.getNextIndex() <= imageIndex)
+                .toList();
+        long remainingBytes =
+                coveredSegments.stream().mapToLong(LogSegment::getSizeBytes).sum();
+        for (LogSegment segment : coveredSegments) {
+            remainingBytes -= segment.getSizeBytes();
+            if (remainingBytes < keptBytes) {
+                break;
+            }
+            deleteSegment(segment);
+        }
+    }
+
     @Override
     public synchronized boolean truncateSuffix(long lastIndexKept) {
         lastAppendedEntry = null;

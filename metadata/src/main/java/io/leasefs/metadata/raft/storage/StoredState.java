@@ -103,7 +103,12 @@ public final class StoredState implements JRaftServiceFactory {
             state = new StoredState(directory, context, stateMachine);
         }
         if (state.latestSnapshot.isPresent()) {
-            state.imageStore.rebuildFileTable(state.latestSnapshot.get());
+            Path snapshot = state.latestSnapshot.get();
+            state.imageStore.rebuildFileTable(snapshot);
+            long imageSizeBytes = Files.size(snapshot.resolve(ImageStore.IMAGE_FILE));
+            state.log.finishPurge(
+                    ImageStore.parseSnapshotIndex(snapshot),
+                    context.limits().scaleToImage(imageSizeBytes).imageThresholdBytes());
         }
         return state;
     }

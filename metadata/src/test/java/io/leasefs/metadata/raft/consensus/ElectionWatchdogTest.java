@@ -53,6 +53,28 @@ class ElectionWatchdogTest {
     }
 
     @Test
+    void leaderThatYieldsIsNotAwaitedUntilItsHeartbeatsResume() {
+        watchdog.expectSilence(term, nowMillis);
+        receiveHeartbeatAfter(30);
+        assertThat(attemptDelaysMillis).containsExactly(ElectionWatchdog.YIELDED_TIMEOUT_MILLIS);
+        attemptDelaysMillis.clear();
+
+        nowMillis += MIN_TIMEOUT_MILLIS;
+        contactMillis = nowMillis;
+        receivePunctualHeartbeats();
+    }
+
+    @Test
+    void yieldOfEndedTermDoesNotShortenTimeout() {
+        watchdog.expectSilence(term, nowMillis);
+        term++;
+        receiveHeartbeatAfter(30);
+        watchdog.expectSilence(term - 1, nowMillis);
+        receiveHeartbeatAfter(30);
+        assertThat(attemptDelaysMillis).isEmpty();
+    }
+
+    @Test
     void ownPauseRaisesTimeout() {
         nowMillis += 300;
         receiveHeartbeatAfter(20);

@@ -143,6 +143,37 @@ class ReplicationTest {
     }
 
     @Test
+    void electedMemberWithUnappliedLogHandsOverToMemberThatHasAppliedIt() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            TestMember leader = group.waitForLeader();
+            TestMember slowMember = group.getOtherMembers(leader).getFirst();
+            long firstTerm = leader.stateMachine.leaderTerm;
+            slowMember.stateMachine.applyRelease = new CompletableFuture<>();
+            try {
+                for (int count = 0; count < 2 * LeadershipMonitor.MAX_CANDIDATE_BACKLOG; count++) {
+                    leader.submitEntry(firstTerm, group.createEntry());
+                }
+                group.commitEntries(1);
+
+                waitUntil("the slow member is elected", () -> {
+                    leader.transferLeadership(slowMember);
+                    return leader.getStatus().getTerm() > firstTerm;
+                });
+
+                waitUntil(
+                        "another member leads in a later term",
+                        () -> group.getOtherMembers(slowMember).stream()
+                                .anyMatch(member -> member.stateMachine.leaderTerm > firstTerm));
+            } finally {
+                slowMember.stateMachine.applyRelease.complete(null);
+            }
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
     void memberWithUnappliedLogDefersItsCandidacyOnlyBriefly() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             group.commitEntries(1);

@@ -113,6 +113,21 @@ class SegmentLogTest {
     }
 
     @Test
+    void finishesInterruptedPurgeButKeepsEntriesForSlowFollowers() throws IOException {
+        SegmentLog log = openLog(1);
+        appendEntries(log, 1, 10, 1);
+        long segmentBytes = log.getSizeBytes() / 10;
+
+        log.finishPurge(8, 3 * segmentBytes);
+        log.shutdown();
+
+        SegmentLog reopenedLog = openLog(1);
+        assertThat(reopenedLog.getFirstLogIndex()).isEqualTo(5);
+        assertThat(reopenedLog.getLastLogIndex()).isEqualTo(10);
+        reopenedLog.shutdown();
+    }
+
+    @Test
     void detectsMissingSegment() throws IOException {
         SegmentLog log = openLog(1);
         appendEntries(log, 1, 3, 1);

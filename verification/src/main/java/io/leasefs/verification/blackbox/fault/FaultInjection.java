@@ -106,8 +106,9 @@ final class FaultInjection {
     }
 
     /**
-     * Commits edits on a bare majority, makes one of its members forget them, and offers that member a majority with
-     * the servers that never had them. The edits survive only if it refuses to vote until the others return.
+     * Commits edits on a bare majority, removes them from the disk of one of its members, and offers that member a
+     * majority with the servers that never had them. The edits survive only if it refuses to vote until the others
+     * return.
      */
     private void damageMetadataServer(boolean isRollBack) throws IOException, InterruptedException {
         List<LocalNode> servers = shuffleNodes(cluster.getMetadataServers());

@@ -4,7 +4,7 @@ package io.leasefs.verification.blackbox.history;
 public enum OperationType {
     MKDIR(Category.NAMESPACE),
     MKDIR_WITH_PARENTS(Category.NAMESPACE),
-    /** Needs the parent, and accepts an existing directory. */
+    /** Creates a directory whose parent must exist. An existing directory is no error. */
     MKDIR_IF_ABSENT(Category.NAMESPACE),
     CREATE(Category.NAMESPACE),
     CREATE_OVERWRITE(Category.NAMESPACE),

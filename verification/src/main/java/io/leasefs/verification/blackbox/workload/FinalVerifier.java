@@ -131,7 +131,7 @@ public final class FinalVerifier {
         }
     }
 
-    /** Retries until the deadline, except for errors that waiting must not cure. */
+    /** Retries until the deadline, except after errors that already violate a promise. */
     private void recordWithRetries(OperationType type, String scope, OperationRecorder.Call<Response> call) {
         recorder.recordCall(Request.forScope(type, scope), () -> {
             while (true) {

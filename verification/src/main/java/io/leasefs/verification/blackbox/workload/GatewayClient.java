@@ -129,6 +129,10 @@ public final class GatewayClient {
         HttpResponse<byte[]> first =
                 fetchResponse(createRequest(path).header("Range", "bytes=0-" + (FIRST_RANGE_BYTES - 1)));
         String contentRange = first.headers().firstValue("Content-Range").orElse("/" + first.body().length);
+        if (contentRange.endsWith("/*")) {
+            // The range is below the proven length, and the end of the file is unknown.
+            return fetchResponse(createRequest(path)).body();
+        }
         long length = Long.parseLong(contentRange.substring(contentRange.indexOf('/') + 1));
         if (first.statusCode() == 416 && length == 0) {
             return new byte[0];
@@ -143,8 +147,29 @@ public final class GatewayClient {
     }
 
     private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(url.resolve("/files" + path))
-                .header("Authorization", "Bearer " + token.revealText());
+        return createAuthorizedRequest("/files" + path);
+    }
+
+    URI resolveUrl(String reference) {
+        return url.resolve(reference);
+    }
+
+    HttpRequest.Builder createAuthorizedRequest(String reference) {
+        return HttpRequest.newBuilder(resolveUrl(reference)).header("Authorization", "Bearer " + token.revealText());
+    }
+
+    /** Returns the response, whatever its status. */
+    HttpResponse<byte[]> exchangeRequest(HttpRequest.Builder request) throws IOException {
+        return waitForResponse(http.sendAsync(request.build(), BodyHandlers.ofByteArray()));
+    }
+
+    private static HttpResponse<byte[]> waitForResponse(CompletableFuture<HttpResponse<byte[]>> future)
+            throws IOException {
+        try {
+            return waitForResult(future.thenApply(result -> result));
+        } finally {
+            future.cancel(true);
+        }
     }
 
     private HttpResponse<byte[]> fetchResponse(HttpRequest.Builder request) throws IOException {
@@ -153,21 +178,17 @@ public final class GatewayClient {
 
     private static HttpResponse<byte[]> waitForSuccess(CompletableFuture<HttpResponse<byte[]>> future)
             throws IOException {
-        try {
-            HttpResponse<byte[]> response = waitForResult(future.thenApply(result -> result));
-            if (response.statusCode() == 409 && response.request().method().equals("DELETE")) {
-                throw new RejectedException(ErrorCode.DIRECTORY_NOT_EMPTY);
-            }
-            return switch (response.statusCode()) {
-                case 200, 201, 204, 206, 416 -> response;
-                case 401 -> throw new RejectedException(ErrorCode.UNAUTHENTICATED);
-                case 403 -> throw new RejectedException(ErrorCode.PERMISSION_DENIED);
-                case 404 -> throw new RejectedException(ErrorCode.NOT_FOUND);
-                default -> throw new IOException("HTTP status " + response.statusCode());
-            };
-        } finally {
-            future.cancel(true);
+        HttpResponse<byte[]> response = waitForResponse(future);
+        if (response.statusCode() == 409 && response.request().method().equals("DELETE")) {
+            throw new RejectedException(ErrorCode.DIRECTORY_NOT_EMPTY);
         }
+        return switch (response.statusCode()) {
+            case 200, 201, 204, 206, 416 -> response;
+            case 401 -> throw new RejectedException(ErrorCode.UNAUTHENTICATED);
+            case 403 -> throw new RejectedException(ErrorCode.PERMISSION_DENIED);
+            case 404 -> throw new RejectedException(ErrorCode.NOT_FOUND);
+            default -> throw new IOException("HTTP status " + response.statusCode());
+        };
     }
 
     /** The gateway may flush at the end of any record, and acknowledges only the end of the body. */

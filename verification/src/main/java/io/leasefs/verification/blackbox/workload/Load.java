@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class Load implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
     private static final int HADOOP_READER_COUNT = 3;
+    private static final int MOUNT_READER_COUNT = 2;
     private static final int MAX_STEP_DELAY_MILLIS = 30;
     private static final int MAX_EXTRA_DELAY_MILLIS = 150;
     private static final int MAX_RARE_STEP_DELAY_MILLIS = 2000;
@@ -101,6 +102,23 @@ public final class Load implements AutoCloseable {
             startReader(recorder, GatewayClient.READ_TYPES, gateway::sendRequest);
             startReader(recorder, List.of(OperationType.FOLLOW_TO_END), gateway::sendRequest);
             deleters.add(gateway::sendRequest);
+        });
+        extraLoad.gateway().filter(_ -> extraLoad.hasTusAndS3()).ifPresent(gateway -> {
+            OperationRecorder recorder = new OperationRecorder(history, "tus");
+            startWorker(
+                    new TusWorker(gateway, recorder, targets, createRandom())::runLiveUpload, MAX_EXTRA_DELAY_MILLIS);
+            startWorker(
+                    new TusWorker(gateway, recorder, targets, createRandom())::runFixedUpload,
+                    MAX_RARE_STEP_DELAY_MILLIS);
+            startReader(
+                    new OperationRecorder(history, "s3"),
+                    S3Client.READ_TYPES,
+                    new S3Client(gateway, client, createRandom())::sendRequest);
+        });
+        extraLoad.mountDirectory().map(MountClient::new).ifPresent(mount -> {
+            for (int index = 0; index < MOUNT_READER_COUNT; index++) {
+                startReader(new OperationRecorder(history, "mount"), MountClient.READ_TYPES, mount::sendRequest);
+            }
         });
         if (extraLoad.hasTokensAndTrash()) {
             startWorker(

@@ -15,7 +15,7 @@ interface WriterClient {
 
         CompletableFuture<?> closeFile() throws IOException;
 
-        /** Gives up the lease without a further flush point. */
+        /** Abandons the lease without a further flush point. */
         void abortFile() throws IOException;
     }
 

@@ -60,6 +60,10 @@ public final class LogStoreMutator {
     /** Appends a mutated index of each sealed replica of the checkpoint to its segment, and refers to it. */
     public static void mutateSealedIndexes(Disk disk, FuzzInput input) throws IOException {
         Checkpoint.Builder checkpoint = readCheckpoint(disk).toBuilder();
+        for (SealedLogReplica replica : PackedReplicas.decodeReplicas(checkpoint.build(), null)) {
+            checkpoint.addRecords(0, replica.createEntry().encodeRecords().getFirst());
+        }
+        checkpoint.clearSealedReplicas();
         for (LogRecord.Builder record : checkpoint.getRecordsBuilderList()) {
             if (record.hasSeal()) {
                 mutateSealedIndex(disk, record.getSealBuilder(), input);
@@ -94,7 +98,10 @@ public final class LogStoreMutator {
 
     private static Checkpoint readCheckpoint(Disk disk) throws IOException {
         Checkpoint.Builder merged = Checkpoint.newBuilder();
-        CheckpointFiles.readFrames(disk, CheckpointFiles.findCopies(disk).getLast(), merged::mergeFrom);
+        CheckpointFiles.readFrames(disk, CheckpointFiles.findCopies(disk).getLast(), frame -> {
+            ByteString sealedReplicas = merged.getSealedReplicas().concat(frame.getSealedReplicas());
+            merged.mergeFrom(frame).setSealedReplicas(sealedReplicas);
+        });
         return merged.clearIsPartial().build();
     }
 

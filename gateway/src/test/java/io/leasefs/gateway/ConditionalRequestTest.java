@@ -1,0 +1,214 @@
+package io.leasefs.gateway;
+
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.testkit.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The preconditions of RFC 9110, and ranges of live files. */
+class ConditionalRequestTest extends EmbeddedGatewayTestCase {
+    private static final byte[] CONTENT = "0123456789".getBytes(UTF_8);
+
+    private static int pathCount;
+
+    private final String directory = "/" + ++pathCount;
+
+    @BeforeParameterizedClassInvocation(injectArguments = false)
+    static void storeFile() throws Exception {
+        gateway.putFile("/file", CONTENT);
+        waitUntil(
+                "the second of the modification has ended",
+                () -> gateway.getPath("/file")
+                        .headers()
+                        .firstValue("Last-Modified")
+                        .isPresent());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /file        | If-Match: TAG                                | 200
+            /file        | If-Match: "a,b", TAG                         | 200
+            /file        | If-Match: "other"; If-Match: TAG             | 200
+            /file        | If-Match: *                                  | 200
+            /file        | If-Match: W/TAG                              | 412
+            /file        | If-Match: unquoted                           | 412
+            /file        | If-Match: "other"; If-None-Match: TAG        | 412
+            /file        | If-Match: TAG; If-Unmodified-Since: PAST     | 200
+            /file        | If-Unmodified-Since: PAST                    | 412
+            /file        | If-Unmodified-Since: DATE                    | 200
+            /file        | If-Unmodified-Since: invalid                 | 200
+            /file        | If-None-Match: W/TAG                         | 304
+            /file        | If-None-Match: *                             | 304
+            /file        | If-None-Match: TAG; Range: bytes=99-         | 304
+            /file        | If-None-Match: "other"; If-Modified-Since: DATE | 200
+            /file        | If-Modified-Since: DATE                      | 304
+            /file        | If-Modified-Since: PAST                      | 200
+            /file        | If-Modified-Since: invalid                   | 200
+            /file        | Range: bytes=2-; If-Range: DATE              | 206
+            /file        | Range: bytes=2-; If-Range: PAST              | 200
+            /file        | Range: bytes=2-; If-Range: W/TAG             | 200
+            /file?follow | If-Match: "other"                            | 412
+            /file?follow | If-None-Match: TAG                           | 304
+            /file?follow | Range: bytes=2-; If-Range: TAG               | 206
+            /file?follow | Range: bytes=2-; If-Range: "other"           | 200
+            /file?follow | Range: bytes=10-                             | 416
+            /missing     | If-Match: *                                  | 404
+            /            | If-Match: *                                  | 200
+            /            | If-Match: TAG                                | 412
+            /            | If-None-Match: *                             | 304
+            """)
+    void evaluatesConditionsOfRead(String target, String headers, int expectedStatus) throws Exception {
+        for (String method : List.of("GET", "HEAD")) {
+            var request = addHeaders(gateway.createRequest(target), headers, gateway.getPath("/file"));
+            var response = gateway.sendRequest(request.method(method, BodyPublishers.noBody()));
+            assertThat(response.statusCode()).isEqualTo(expectedStatus);
+            if (expectedStatus == 304) {
+                assertThat(response.headers().firstValue("Content-Length")).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE | a.ts       | If-Match: TAG             | 204
+            DELETE | a.ts       | If-Match: *               | 204
+            DELETE | a.ts       | If-Match: "other"         | 412
+            DELETE | a.ts       | If-Match: W/TAG           | 412
+            DELETE | a.ts       | If-None-Match: TAG        | 412
+            DELETE | a.ts       | If-None-Match: "other"    | 204
+            DELETE | a.ts       | If-Unmodified-Since: PAST | 412
+            DELETE | a.ts       | If-Modified-Since: PAST   | 204
+            DELETE | missing    | If-Match: *               | 404
+            PUT    | a.ts       | If-None-Match: *          | 412
+            PUT    | a.ts       | If-Match: TAG             | 409
+            PUT    | missing    | If-None-Match: *          | 201
+            PUT    | missing    | If-Match: *               | 412
+            PUT    | a.m3u8     | If-Match: TAG             | 201
+            PUT    | a.m3u8     | If-Match: "other"         | 412
+            PUT    | a.m3u8     | If-None-Match: *          | 412
+            PUT    | a.m3u8     | If-Unmodified-Since: PAST | 412
+            """)
+    void evaluatesConditionsOfEdit(String method, String name, String headers, int expectedStatus) throws Exception {
+        String path = directory + "/" + name;
+        if (!name.equals("missing")) {
+            gateway.putFile(path, CONTENT);
+        }
+        HttpResponse<byte[]> before = gateway.getPath(path);
+
+        var request = addHeaders(gateway.createRequest(path), headers, before)
+                .method(method, method.equals("PUT") ? BodyPublishers.ofString("new") : BodyPublishers.noBody());
+
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(expectedStatus);
+        assertThat(gateway.getPath(path)
+                        .headers()
+                        .firstValue("ETag")
+                        .equals(before.headers().firstValue("ETag")))
+                .isEqualTo(expectedStatus >= 400);
+    }
+
+    @Test
+    void checksConditionAgainWhenUploadCompletes() throws Exception {
+        String path = directory + "/a.m3u8";
+        gateway.putFile(path, CONTENT);
+        String headers = "If-Match: %s\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n"
+                .formatted(getHeader(gateway.getPath(path), "ETag"));
+        try (RawConnection upload = gateway.startRequest("PUT", path, headers)) {
+            assertThat(upload.readStatus()).isEqualTo(100);
+            upload.readHeaders();
+            gateway.putFile(path, "other".getBytes(UTF_8));
+            upload.writeChunk(new byte[0]);
+            assertThat(upload.readStatus()).isEqualTo(412);
+        }
+        assertThat(gateway.readFile(path)).asString(UTF_8).isEqualTo("other");
+    }
+
+    @Test
+    void oneOfConcurrentEditsWithSameTagSucceeds() throws Exception {
+        String path = directory + "/a.m3u8";
+        for (int round = 0; round < 20; round++) {
+            gateway.putFile(path, CONTENT);
+            var request = gateway.createRequest(path).header("If-Match", getHeader(gateway.getPath(path), "ETag"));
+            var responses = IntStream.range(0, 6)
+                    .mapToObj(index -> index % 2 == 0
+                            ? request.copy().PUT(BodyPublishers.noBody())
+                            : request.copy().DELETE())
+                    .map(edit -> gateway.http.sendAsync(edit.build(), BodyHandlers.discarding()))
+                    .toList();
+            assertThat(responses.stream().filter(response -> response.join().statusCode() < 300))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void refusesDeleteByTagOfOpenFile() throws Exception {
+        try (OutputStream output = gateway.client.createFile(directory)) {
+            output.write(CONTENT);
+            output.flush();
+            var request =
+                    gateway.createRequest(directory).header("If-Match", getHeader(gateway.getPath(directory), "ETag"));
+            assertThat(gateway.sendRequest(request.DELETE()).statusCode()).isEqualTo(409);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'',4-,4-9007199254740991/*,456789abc",
+        "'',10-,10-9007199254740991/*,abc",
+        "'',8-11,8-11/*,89ab",
+        "'',-2,8-9/*,89",
+        "&offset=3,4-,4-9007199254740991/*,789abc"
+    })
+    void followsRangeOfLiveFile(String query, String range, String expectedRange, String expectedBody)
+            throws Exception {
+        HttpResponse<InputStream> response;
+        var request = gateway.createRequest(directory + "?follow" + query);
+        try (OutputStream output = gateway.client.createFile(directory)) {
+            output.write(CONTENT);
+            output.flush();
+            assertThat(gateway.sendRequest(request.setHeader("Range", "bytes=11-"))
+                            .statusCode())
+                    .isEqualTo(416);
+            response = gateway.http.send(
+                    request.setHeader("Range", "bytes=" + range).build(), BodyHandlers.ofInputStream());
+            output.write("abc".getBytes(UTF_8));
+        }
+        assertThat(response.statusCode()).isEqualTo(206);
+        assertThat(getHeader(response, "Content-Range")).isEqualTo("bytes " + expectedRange);
+        assertThat(response.body()).hasContent(expectedBody);
+        assertThat(gateway.sendRequest(request.header("If-Range", getHeader(response, "ETag")))
+                        .statusCode())
+                .isEqualTo(206);
+    }
+
+    private static HttpRequest.Builder addHeaders(
+            HttpRequest.Builder request, String headers, HttpResponse<?> current) {
+        for (String header : Splitter.on("; ").split(headers)) {
+            String[] nameAndValue = header.split(": ", 2);
+            request.header(
+                    nameAndValue[0],
+                    nameAndValue[1]
+                            .replace("TAG", current.headers().firstValue("ETag").orElse(""))
+                            .replace(
+                                    "DATE",
+                                    current.headers()
+                                            .firstValue("Last-Modified")
+                                            .orElse(""))
+                            .replace("PAST", "Sun, 06 Nov 1994 08:49:37 GMT"));
+        }
+        return request;
+    }
+}

@@ -1,0 +1,58 @@
+package io.leasefs.gateway;
+
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.testkit.embedded.EmbeddedCluster;
+import java.io.IOException;
+
+/** A cluster and two gateways in the test's JVM, and a client of the first gateway with the root token. */
+public final class EmbeddedGateways extends GatewayClient implements AutoCloseable {
+    public final EmbeddedCluster cluster;
+    public final String secondAddress;
+    private final GatewayNode secondNode;
+    private GatewayNode node;
+
+    public EmbeddedGateways(boolean hasTls) throws Exception {
+        var newCluster = new EmbeddedCluster(hasTls);
+        super(
+                LeaseFsClient.connect(ClientConfig.load(newCluster.writeClientConfigFile())),
+                newCluster.reserveAddress(),
+                newCluster.rootToken.revealText(),
+                hasTls ? newCluster.getAuthorityFile() : null);
+        cluster = newCluster;
+        secondAddress = cluster.reserveAddress();
+        node = startGateway(address, "");
+        secondNode = startGateway(secondAddress, "");
+    }
+
+    public GatewayNode getNode() {
+        return node;
+    }
+
+    /** Restarts the first gateway with {@code settings}, until the result is closed. */
+    public AutoCloseable overrideSettings(String settings) throws IOException {
+        restartGateway(settings);
+        return () -> restartGateway("");
+    }
+
+    @Override
+    public void close() throws IOException {
+        http.shutdownNow();
+        try (cluster;
+                client;
+                secondNode) {
+            node.close();
+        }
+    }
+
+    private void restartGateway(String settings) throws IOException {
+        node.close();
+        node = startGateway(address, settings);
+    }
+
+    private GatewayNode startGateway(String gatewayAddress, String settings) throws IOException {
+        return GatewayNode.start(GatewayConfig.readFrom(PropertiesFile.load(
+                cluster.writeGatewayConfigFile(gatewayAddress, settings), GatewayConfig.KNOWN_KEYS)));
+    }
+}

@@ -1,0 +1,177 @@
+package io.leasefs.gateway;
+
+import static io.leasefs.client.recording.SyntheticContainers.createFragment;
+import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.gateway.TusRequests.getOffset;
+import static io.leasefs.testkit.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.testkit.SeededContent;
+import java.net.SocketException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Uploads by the tus protocol, through two gateways. */
+class ResumableUploadTest extends EmbeddedGatewayTestCase {
+    private static final byte[] BYTES = new SeededContent(1).generateBytes(0, 300_000);
+    private static final byte[] TEXT = "0123456789".repeat(100).getBytes(UTF_8);
+
+    private static int pathCount;
+
+    private final String path = "/uploads of " + ++pathCount + "/clip";
+    private final TusRequests tus = new TusRequests(gateway, path);
+    private final String first = gateway.address;
+    private final String second = gateway.secondAddress;
+
+    @Test
+    void requestsToOneGatewayShareOneLeaseAndChunk() throws Exception {
+        byte[] fragment = createFragment(BYTES);
+        byte[] content = Bytes.concat(createMp4Header(), fragment, fragment, fragment);
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        int offset = 0;
+        for (int endOffset = 50_000; endOffset < content.length; endOffset += 50_000) {
+            offset = getOffset(
+                    tus.sendPatch(first, location, offset, Arrays.copyOfRange(content, offset, endOffset), ""));
+            assertThat(gateway.client.getStatus(path).isOpen()).isTrue();
+        }
+        assertThat(gateway.readFile(path)).isEqualTo(Bytes.concat(createMp4Header(), fragment, fragment));
+        assertThat(tus.sendPatch(first, location, offset, Arrays.copyOfRange(content, offset, offset + 10), "")
+                        .statusCode())
+                .as("a request that can never complete a frame")
+                .isEqualTo(409);
+    }
+
+    /** The gateway holds a short partial fragment in memory, and has already written a long one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 200_000})
+    void clientMayReplaceOrDropUnacknowledgedBytes(int partialBytes) throws Exception {
+        byte[] start = Bytes.concat(createMp4Header(), createFragment(TEXT));
+        byte[] partialFragment = Arrays.copyOf(createFragment(BYTES), partialBytes);
+        byte[] otherFragment = createFragment(new SeededContent(2).generateBytes(0, BYTES.length));
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        assertThat(getOffset(tus.sendPatch(first, location, 0, Bytes.concat(start, partialFragment), "")))
+                .isEqualTo(start.length);
+
+        byte[] body = Bytes.concat(otherFragment, partialFragment);
+        assertThat(tus.sendPatch(first, location, start.length, body, "").statusCode())
+                .isEqualTo(409);
+        int length = getOffset(tus.sendPatch(first, location, start.length, body, ""));
+        assertThat(getOffset(tus.sendPatch(first, location, length, new byte[0], "Upload-Length: " + length)))
+                .isEqualTo(length);
+
+        assertThat(gateway.readFile(path)).isEqualTo(Bytes.concat(start, otherFragment));
+        assertThat(gateway.client.getStatus(path).isOpen()).isFalse();
+    }
+
+    @Test
+    void resumptionFencesEarlierRequest() throws Exception {
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        try (RawConnection earlier = tus.startPatch(location, 0, TEXT)) {
+            gateway.waitForLength(path, TEXT.length);
+            assertThat(getOffset(tus.sendHead(second, location))).isEqualTo(TEXT.length);
+            assertThatThrownBy(() -> waitUntil("a write fails", () -> {
+                        earlier.writeChunk(TEXT);
+                        return false;
+                    }))
+                    .isInstanceOf(SocketException.class);
+        }
+        assertThat(getOffset(tus.sendPatch(second, location, TEXT.length, TEXT, "")))
+                .isEqualTo(2 * TEXT.length);
+        assertThat(gateway.readFile(path)).hasSize(2 * TEXT.length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Upload-Length: 1000", "Upload-Defer-Length: 1"})
+    void completesAtDeclaredLengthAndCannotBeReopened(String creationHeader) throws Exception {
+        String location = tus.createUpload(creationHeader);
+        tus.sendPatch(second, location, 0, Arrays.copyOf(TEXT, 400), "Upload-Length: 1000");
+        assertThat(getHeader(tus.sendHead(second, location), "Upload-Length")).isEqualTo("1000");
+        assertThat(tus.sendPatch(second, location, 399, TEXT, "").statusCode()).isEqualTo(409);
+        assertThat(tus.sendPatch(second, location, 400, TEXT, "").statusCode()).isEqualTo(413);
+        assertThat(tus.sendPatch(second, location, 400, new byte[0], "Upload-Length: 999")
+                        .statusCode())
+                .isEqualTo(400);
+
+        // The gateway receives the last byte, but not the end of the request.
+        try (RawConnection _ = tus.startPatch(location, 400, Arrays.copyOfRange(TEXT, 400, 1000))) {
+            assertThat(gateway.getNode().getServer().countActiveRequests()).isPositive();
+        }
+        waitUntil("the request has ended", () -> gateway.getNode().getServer().countActiveRequests() == 0);
+        assertThat(getOffset(tus.sendHead(second, location))).isEqualTo(1000);
+
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+        assertThat(tus.sendPatch(first, location, 1000, TEXT, "").statusCode()).isEqualTo(413);
+        assertThat(getOffset(tus.sendPatch(first, location, 1000, new byte[0], "")))
+                .isEqualTo(1000);
+        assertThat(gateway.client.getStatus(path).isOpen()).isFalse();
+    }
+
+    @Test
+    void cannotReopenHeldFile() throws Exception {
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        tus.sendPatch(first, location, 0, TEXT, "");
+        tus.sendHead(second, location);
+        gateway.client.placeHold(path, "evidence");
+
+        assertThat(tus.sendPatch(second, location, TEXT.length, TEXT, "").statusCode())
+                .isEqualTo(403);
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+    }
+
+    @Test
+    void urlBindsFileAndToken() throws Exception {
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        tus.sendPatch(first, location, 0, TEXT, "");
+        String otherToken = gateway.client
+                .createToken("other", Set.of(Permission.WRITE), List.of("/"))
+                .revealText();
+        for (String address : List.of(first, second)) {
+            var request = tus.createPatch(address, location, TEXT.length, TEXT, "")
+                    .setHeader("Authorization", "Bearer " + otherToken);
+            assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(403);
+        }
+        assertThat(gateway.client.getStatus(path).isOpen()).isTrue();
+
+        gateway.client.recoverLease(path);
+        assertThat(tus.sendHead(second, location).statusCode()).isEqualTo(410);
+        assertThat(tus.sendPatch(second, location, TEXT.length, TEXT, "").statusCode())
+                .isEqualTo(410);
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+
+        gateway.client.deletePath(path, false);
+        tus.createUpload("Upload-Defer-Length: 1");
+        assertThat(tus.sendHead(first, location).statusCode()).isEqualTo(404);
+        assertThat(gateway.client.getStatus(path).isOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OPTIONS,,204",
+        "POST,Upload-Length: 0,201",
+        "POST,,400",
+        "POST,Upload-Length: -1,400",
+        "POST,Upload-Length: 1; Upload-Defer-Length: 1,400",
+        "POST,Upload-Length: 1; Tus-Resumable: 0.2.2,412",
+        "POST,Upload-Length: 1; Authorization: none,401",
+        "HEAD,,404",
+        "PATCH,,404",
+        "DELETE,,405"
+    })
+    void respondsWithStatus(String method, String headers, int expectedStatus) throws Exception {
+        var request = tus.createTusRequest(first, tus.getCreationTarget(), headers == null ? "" : headers)
+                .method(method, BodyPublishers.noBody());
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(expectedStatus);
+        assertThat(gateway.getPath(path.replace(" ", "%20")).statusCode()).isEqualTo(expectedStatus == 201 ? 200 : 404);
+    }
+}

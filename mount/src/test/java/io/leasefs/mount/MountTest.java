@@ -1,0 +1,195 @@
+package io.leasefs.mount;
+
+import static io.leasefs.testkit.Programs.runProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.mount.fuse.FuseSession;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.testkit.SeededContent;
+import io.leasefs.testkit.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ordinary programs on a mount of an embedded cluster with TLS. Files over 10 MiB bypass the page cache. */
+class MountTest {
+    private static EmbeddedCluster cluster;
+    private static LeaseFsClient client;
+    private static FuseSession session;
+    private static Path mount;
+
+    @TempDir
+    Path localDirectory;
+
+    @BeforeAll
+    static void mountCluster() throws Exception {
+        cluster = new EmbeddedCluster(true);
+        client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
+        mount = Files.createDirectory(cluster.getDirectory().resolve("mount"));
+        session = FuseSession.mountDirectory(
+                mount, new ClusterFileSystem(client, FilePath.ROOT, 10 << 20, false), false, System.err::println);
+    }
+
+    @AfterAll
+    static void unmountCluster() throws Exception {
+        try (EmbeddedCluster _ = cluster;
+                LeaseFsClient _ = client) {
+            runProgram("fusermount3", "-u", "-z", mount.toString());
+            session.waitUntilUnmounted();
+        }
+    }
+
+    @Test
+    void ffprobeAndFfmpegSeekInFileWhoseIndexIsAtItsEnd() throws Exception {
+        String original = localDirectory.resolve("clip.mp4").toString();
+        runProgram(
+                "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=d=20", "-q:v", "1", "-c:v", "mpeg4", original);
+        writeFile("/clip.mp4", Files.readAllBytes(Path.of(original)));
+        String mounted = mount.resolve("clip.mp4").toString();
+
+        assertThat(runProgram("ffprobe", "-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0", mounted))
+                .startsWith("20.0");
+        for (String position : List.of("17.3", "2", "11")) {
+            assertThat(hashFrames(mounted, position)).isEqualTo(hashFrames(original, position));
+        }
+    }
+
+    @ParameterizedTest(name = "isLive = {0}")
+    @ValueSource(booleans = {false, true})
+    void replacedFileIsNeverMixedWithItsSuccessor(boolean isLive) throws Exception {
+        String name = "replaced-" + isLive;
+        var oldContent = new SeededContent(6);
+        var newContent = new SeededContent(7);
+        LeaseFsOutputStream output = client.createFile("/" + name);
+        output.write(oldContent.generateBytes(0, 3_000_000));
+        output.flush();
+        if (!isLive) {
+            output.close();
+        }
+        try (FileChannel oldFile = FileChannel.open(mount.resolve(name))) {
+            oldFile.read(ByteBuffer.allocate(1000), 0);
+            client.renamePath("/" + name, "/" + name + ".old", false);
+            writeFile("/" + name, newContent.generateBytes(0, 2_000_000));
+
+            assertThat(mount.resolve(name)).hasBinaryContent(newContent.generateBytes(0, 2_000_000));
+            assertThat(oldFile.size()).isEqualTo(3_000_000);
+            assertThat(oldContent.verifyStream(Channels.newInputStream(oldFile)))
+                    .isEqualTo(3_000_000);
+        }
+        output.close();
+    }
+
+    @Test
+    void scanOfDirectoryGetsTheCurrentFilesInsteadOfPrefetchedOnes() throws Exception {
+        for (int index = 10; index < 50; index++) {
+            writeFile("/scan/" + index, new SeededContent(index).generateBytes(0, 5000));
+        }
+        assertThat(runProgram("ls", mount.resolve("scan").toString()).lines()).hasSize(40);
+
+        for (int index = 10; index < 50; index++) {
+            String path = "/scan/" + index;
+            byte[] expectedBytes = new SeededContent(index).generateBytes(0, 5000);
+            if (index % 8 == 1) {
+                expectedBytes = new SeededContent(100 + index).generateBytes(0, 5000);
+                client.deletePath(path, false);
+                writeFile(path, expectedBytes);
+            } else if (index % 8 == 5) {
+                expectedBytes = new SeededContent(index).generateBytes(0, 6000);
+                try (OutputStream output = client.appendFile(path)) {
+                    output.write(expectedBytes, 5000, 1000);
+                }
+            }
+            try (InputStream input = Files.newInputStream(mount.resolve("scan/" + index))) {
+                assertThat(input.readAllBytes()).as(path).isEqualTo(expectedBytes);
+            }
+        }
+    }
+
+    @Test
+    void handleServesReadsThatArriveOutOfOrder() throws Exception {
+        var content = new SeededContent(12);
+        writeFile("/unordered", content.generateBytes(0, 2_000_000));
+        try (LeaseFsInputStream input = client.openFile("/unordered")) {
+            var file = new OpenFile(new Node(2, client.getStatus("/unordered")), input, ByteBuffer.allocate(0));
+            for (int offset : List.of(0, 300_000, 100_000, 200_000, 250_000, 1_900_000, 50_000)) {
+                ByteBuffer target = ByteBuffer.allocate(100_000);
+                file.readBytes(offset, target);
+                assertThat(target.array()).isEqualTo(content.generateBytes(offset, 100_000));
+                if (offset == 200_000) {
+                    assertThat(input.getPosition())
+                            .as("the stream has not moved back")
+                            .isEqualTo(400_000);
+                }
+            }
+        }
+    }
+
+    @Test
+    void openSeesAnAppendAtOnce() throws Exception {
+        var content = new SeededContent(8);
+        writeFile("/appended", content.generateBytes(0, 5000));
+        assertThat(mount.resolve("appended")).hasBinaryContent(content.generateBytes(0, 5000));
+        try (LeaseFsOutputStream output = client.appendFile("/appended")) {
+            output.write(content.generateBytes(5000, 5000));
+        }
+        assertThat(mount.resolve("appended")).hasBinaryContent(content.generateBytes(0, 10_000));
+    }
+
+    @Test
+    void listsEveryEntryOfSeveralPages() throws Exception {
+        List<String> names =
+                IntStream.range(0, 2500).mapToObj("entry-%04d"::formatted).toList();
+        names.stream()
+                .map(name -> client.getAsyncClient().createDirectory("/wide/" + name, true))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(runProgram("ls", mount.resolve("wide").toString()).lines()).containsExactlyElementsOf(names);
+    }
+
+    @Test
+    void refusesEveryWriteAndNamesMissingFiles() throws Exception {
+        writeFile("/kept", new SeededContent(9).generateBytes(0, 10));
+        Path file = mount.resolve("kept");
+        String expectedMessage = "Read-only file system";
+        assertThatThrownBy(() -> Files.writeString(file, "x")).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> Files.delete(file)).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> Files.createDirectory(mount.resolve("new"))).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> Files.size(mount.resolve("absent"))).isInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> Files.size(mount.resolve("n".repeat(256)))).hasMessageContaining("too long");
+        try (InputStream input = client.openFile("/kept")) {
+            assertThat(new SeededContent(9).verifyStream(input)).isEqualTo(10);
+        }
+    }
+
+    private static String hashFrames(String file, String position) throws Exception {
+        return runProgram(
+                "ffmpeg", "-v", "error", "-ss", position, "-i", file, "-frames:v", "5", "-f", "framemd5", "-");
+    }
+
+    private static void writeFile(String path, byte[] bytes) throws IOException {
+        try (OutputStream output = client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true))) {
+            output.write(bytes);
+        }
+    }
+}

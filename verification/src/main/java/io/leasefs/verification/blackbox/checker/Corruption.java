@@ -1,0 +1,127 @@
+package io.leasefs.verification.blackbox.checker;
+
+import static io.leasefs.verification.blackbox.history.OperationType.CLOSE;
+import static io.leasefs.verification.blackbox.history.OperationType.FINAL_READ;
+import static io.leasefs.verification.blackbox.history.OperationType.FLUSH;
+
+import io.leasefs.verification.blackbox.checker.Violation.Kind;
+import io.leasefs.verification.blackbox.history.Operation;
+import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.Response;
+import io.leasefs.verification.blackbox.history.Response.Entry;
+import io.leasefs.verification.blackbox.history.Response.Outcome;
+import io.leasefs.verification.blackbox.history.Response.Segment;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A change of one response that turns a correct history into one that breaks a promise. It tests the checker. */
+public enum Corruption {
+    /** The final content lacks the last byte of an acknowledged flush. */
+    LOST_BYTE(Kind.ACKNOWLEDGED_BYTES_LOST),
+    /** A length is below an earlier acknowledged flush. */
+    STALE_LENGTH(Kind.LENGTH_NOT_LINEARIZABLE),
+    /** A length is one byte short of a flush point. */
+    TORN_LENGTH(Kind.LENGTH_NOT_FLUSH_POINT),
+    /** A read has the bytes of another writer. */
+    OTHER_BYTES(Kind.PREFIX_MISMATCH),
+    /** A flush that a lease recovery has cut off is acknowledged. */
+    FENCED_FLUSH(Kind.MULTIPLE_WRITERS),
+    /** A listing has an entry that nobody created. */
+    PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
+
+    private final Kind expectedKind;
+
+    Corruption(Kind expectedKind) {
+        this.expectedKind = expectedKind;
+    }
+
+    /**
+     * Corrupts {@code scopeHistory}, the operations of one scope, with respect to its {@code operation}. Returns whether the
+     * checker reports the expected violation, or nothing if the corruption does not apply to that operation.
+     */
+    public Optional<Boolean> checkDetection(Operation operation, List<Operation> scopeHistory) {
+        return createReplacement(operation, scopeHistory).map(replacement -> {
+            List<Operation> corruptedHistory = scopeHistory.stream()
+                    .map(other -> other.id() == replacement.id() ? replacement : other)
+                    .toList();
+            return HistoryChecker.findViolations(corruptedHistory, 0).stream()
+                    .anyMatch(violation -> violation.kind() == expectedKind);
+        });
+    }
+
+    private Optional<Operation> createReplacement(Operation operation, List<Operation> scopeHistory) {
+        Response response = operation.response();
+        long offset = operation.request().offset();
+        boolean isOk = operation.hasOutcome(Outcome.OK);
+        boolean hasLength = isOk && response.length() > 0 && !operation.hasType(OperationType.FOLLOW);
+        Optional<Operation> finalRead = scopeHistory.stream()
+                .filter(other -> other.hasType(FINAL_READ) && other.hasOutcome(Outcome.OK))
+                .findFirst();
+        return switch (this) {
+            case LOST_BYTE ->
+                finalRead
+                        .filter(read -> isAcknowledgedFlush(operation) && holdsLastByte(read, operation))
+                        .map(read -> replaceResponse(read, truncateContent(read.response(), offset - 1)));
+            case STALE_LENGTH ->
+                scopeHistory.stream()
+                        .filter(flush -> hasLength && isAcknowledgedFlush(flush) && flush.precedes(operation))
+                        .findFirst()
+                        .map(_ -> replaceResponse(operation, Response.OK));
+            case TORN_LENGTH ->
+                finalRead
+                        .filter(_ -> hasLength)
+                        .map(_ -> replaceResponse(operation, Response.ofLength(response.length() - 1, false)));
+            case OTHER_BYTES ->
+                finalRead
+                        .filter(_ -> !response.segments().isEmpty() && !operation.hasType(FINAL_READ))
+                        .map(_ -> replaceResponse(
+                                operation, Response.ofSegments(List.of(new Segment(-1, 0, response.length())))));
+            case FENCED_FLUSH ->
+                finalRead
+                        .filter(read -> operation.hasType(FLUSH)
+                                && response.isRejectedWith("LEASE_LOST")
+                                && offset > read.response().length())
+                        .map(_ -> replaceResponse(operation, Response.OK));
+            case PHANTOM_ENTRY ->
+                Optional.of(operation)
+                        .filter(_ -> isOk && operation.hasType(OperationType.LIST))
+                        .map(_ -> replaceResponse(
+                                operation,
+                                Response.ofEntries(Stream.concat(
+                                                response.entries().stream(),
+                                                Stream.of(new Entry("/phantom", true, Entry.UNREPORTED_ID)))
+                                        .toList())));
+        };
+    }
+
+    private static boolean isAcknowledgedFlush(Operation operation) {
+        return (operation.hasType(FLUSH) || operation.hasType(CLOSE))
+                && operation.hasOutcome(Outcome.OK)
+                && operation.request().offset() > 0;
+    }
+
+    /** Returns false for a flush without any byte of its own writer. */
+    private static boolean holdsLastByte(Operation read, Operation flush) {
+        return read.response().segments().stream()
+                .anyMatch(segment -> segment.writerId() == flush.request().writerId()
+                        && segment.start() < flush.request().offset());
+    }
+
+    private static Response truncateContent(Response read, long length) {
+        return Response.ofSegments(read.segments().stream()
+                .filter(segment -> segment.start() < length)
+                .map(segment -> new Segment(segment.writerId(), segment.start(), Math.min(segment.end(), length)))
+                .toList());
+    }
+
+    private static Operation replaceResponse(Operation operation, Response response) {
+        return new Operation(
+                operation.id(),
+                operation.client(),
+                operation.invokeNanos(),
+                operation.completeNanos(),
+                operation.request(),
+                response);
+    }
+}
