@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leasefs</groupId>
     <artifactId>leasefs-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>leasefs-testkit</artifactId>
   <description>The simulated event loop, network and disk.</description>
@@ -19,6 +19,11 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>${assertj.version}</version>
+      <scope>compile</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
       <scope>compile</scope>
     </dependency>
   </dependencies>

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.image;
 
 import com.google.common.primitives.Longs;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.protocol.Crc32c;
 import java.nio.ByteBuffer;
@@ -13,10 +14,10 @@ final class ImageFormat {
     /** "LFSIMAGE" in ASCII. */
     static final long MAGIC = 0x4C46_5349_4D41_4745L;
 
-    static final int VERSION = 5;
+    /** An image's version is one above the highest version of the entries that it covers. */
+    static final int VERSION = LogFormat.CURRENT_VERSION + 1;
 
-    /** The version of a state whose log has had only entries of the previous version. */
-    static final int PREVIOUS_VERSION = 4;
+    static final int OLDEST_VERSION = LogFormat.VERSION_3 + 1;
 
     /** Above the largest record: a file with the most chunks, or a session with the most recorded responses. */
     static final int MAX_BLOCK_BYTES = 512 << 20;
@@ -24,7 +25,7 @@ final class ImageFormat {
     private ImageFormat() {}
 
     static int getVersion(ImageHeader header) {
-        return header.getIsLogFormatCurrent() ? VERSION : PREVIOUS_VERSION;
+        return LogFormat.getVersion(header) + 1;
     }
 
     /** Covers the block's position too, so that a missing, repeated or moved block is detected. */

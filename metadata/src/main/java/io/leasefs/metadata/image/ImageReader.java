@@ -127,7 +127,7 @@ public final class ImageReader {
         }
     }
 
-    /** No checksum covers the version, and one flipped bit turns a known version into the other. */
+    /** No checksum covers the version, and one flipped bit turns a known version into another. */
     private void checkVersion(ImageHeader header) throws IOException {
         if (version != ImageFormat.getVersion(header)) {
             throw new IOException("image has format version %d, but the header of version %d"
@@ -150,9 +150,9 @@ public final class ImageReader {
             throw new IOException("image does not start with LFSIMAGE");
         }
         version = input.readInt();
-        if (version != ImageFormat.VERSION && version != ImageFormat.PREVIOUS_VERSION) {
-            throw new UnsupportedFormatException("image has format version %d, expected %d or %d"
-                    .formatted(version, ImageFormat.PREVIOUS_VERSION, ImageFormat.VERSION));
+        if (version < ImageFormat.OLDEST_VERSION || version > ImageFormat.VERSION) {
+            throw new UnsupportedFormatException("image has format version %d, expected %d to %d"
+                    .formatted(version, ImageFormat.OLDEST_VERSION, ImageFormat.VERSION));
         }
     }
 }

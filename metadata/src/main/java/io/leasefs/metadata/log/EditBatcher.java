@@ -1,10 +1,12 @@
 package io.leasefs.metadata.log;
 
+import com.google.common.primitives.Ints;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FeedEdit;
@@ -13,8 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,7 +41,7 @@ public final class EditBatcher {
             "this operation needs log format version %d, which not every metadata server has confirmed; upgrade and start all of them",
             LogFormat.CURRENT_VERSION));
 
-    /** Not retried: an edit that only serves monitoring would hold its session's window of pending edits meanwhile. */
+    /** Not retried: an edit that a recording can do without would hold its session's window of pending edits meanwhile. */
     private static final MetadataResponse FEEDS_UNSUPPORTED =
             Responses.wrapFailure(UPGRADE_INCOMPLETE.getFailure().toBuilder()
                     .setCode(ErrorCode.INVALID_ARGUMENT)
@@ -49,7 +51,7 @@ public final class EditBatcher {
     private final EditLog editLog;
     private final long term;
     private final LongSupplier expiryClock;
-    private final BooleanSupplier isStateFormatCurrent;
+    private final IntSupplier stateFormatVersion;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
     private int queuedBytes;
@@ -57,15 +59,11 @@ public final class EditBatcher {
     private long lastAppendNanoTime;
     private boolean isAppendScheduled;
     private boolean isClosed;
-    private boolean writesCurrentFormat;
+    private int formatVersion;
 
     public EditBatcher(
-            EventLoop loop,
-            EditLog editLog,
-            long term,
-            LongSupplier expiryClock,
-            BooleanSupplier isStateFormatCurrent) {
-        this.isStateFormatCurrent = isStateFormatCurrent;
+            EventLoop loop, EditLog editLog, long term, LongSupplier expiryClock, IntSupplier stateFormatVersion) {
+        this.stateFormatVersion = stateFormatVersion;
         this.expiryClock = expiryClock;
         this.loop = loop;
         this.editLog = editLog;
@@ -79,9 +77,11 @@ public final class EditBatcher {
             loop.execute(() -> callback.accept(response));
             return;
         }
-        if (!canWriteCurrentFormat() && LogFormat.needsCurrentVersion(edit)) {
+        if (!LogFormat.isSupported(edit, selectFormatVersion())) {
             FeedEdit feedEdit = edit.getClientEdit().getFeed();
-            boolean isOptional = feedEdit.hasJoinFileId() || feedEdit.hasInterruptedFileId();
+            boolean isOptional = feedEdit.hasJoinFileId()
+                    || feedEdit.hasInterruptedFileId()
+                    || feedEdit.getClaim().getMode() == ClaimFeed.Mode.HAND_OVER;
             loop.execute(() -> callback.accept(isOptional ? FEEDS_UNSUPPORTED : UPGRADE_INCOMPLETE));
             return;
         }
@@ -137,11 +137,12 @@ public final class EditBatcher {
         }
     }
 
-    /** Never changes back to false, so that a queued edit which needs the current format is logged in it. */
-    private boolean canWriteCurrentFormat() {
-        writesCurrentFormat =
-                writesCurrentFormat || isStateFormatCurrent.getAsBoolean() || editLog.areAllMembersUpgraded();
-        return writesCurrentFormat;
+    /** Never decreases, so that a queued edit is logged in a version that has its fields. */
+    private int selectFormatVersion() {
+        if (formatVersion < LogFormat.CURRENT_VERSION) {
+            formatVersion = Ints.max(formatVersion, stateFormatVersion.getAsInt(), editLog.getCommonFormatVersion());
+        }
+        return formatVersion;
     }
 
     private boolean canAppend() {
@@ -151,7 +152,7 @@ public final class EditBatcher {
     private void appendEntry() {
         long sequenceNumber = nextSequenceNumber++;
         LogEntry.Builder entry = LogEntry.newBuilder()
-                .setFormatVersion(canWriteCurrentFormat() ? LogFormat.CURRENT_VERSION : LogFormat.PREVIOUS_VERSION)
+                .setFormatVersion(selectFormatVersion())
                 .setTerm(term)
                 .setSequenceNumber(sequenceNumber)
                 .setExpiryClockMillis(expiryClock.getAsLong())

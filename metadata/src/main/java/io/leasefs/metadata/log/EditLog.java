@@ -2,6 +2,7 @@ package io.leasefs.metadata.log;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -36,9 +37,9 @@ public interface EditLog {
         return false;
     }
 
-    /** Returns whether this leader knows that every member can apply entries of the current log format. */
-    default boolean areAllMembersUpgraded() {
-        return true;
+    /** Returns the highest log format version that every member has confirmed to this leader, or 0. */
+    default int getCommonFormatVersion() {
+        return LogFormat.CURRENT_VERSION;
     }
 
     /** Returns the address of the member that this one believes to lead, or the empty string. */

@@ -163,7 +163,10 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() == ClaimFeed.Mode.INSPECT) {
             return;
         }
-        if (claim.getRecorderId() == NO_RECORDER_ID || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED) {
+        boolean supportsHandover = namespace.getLogFormatVersion() >= LogFormat.VERSION_5;
+        if (claim.getRecorderId() == NO_RECORDER_ID
+                || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED
+                || (claim.getMode() == ClaimFeed.Mode.HAND_OVER && !supportsHandover)) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "a claim needs a known mode and a nonzero recorder_id");
         }
         if (claim.getMode() == ClaimFeed.Mode.HAND_OVER) {
@@ -185,7 +188,7 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
             feed.setChangeTimeMillis(timeMillis);
         }
-        if (claim.getMode() != ClaimFeed.Mode.RESUME) {
+        if (claim.getMode() != ClaimFeed.Mode.RESUME && supportsHandover) {
             feed.clearHandover();
             if (claim.getMode() == ClaimFeed.Mode.TAKE_OVER
                     && feed.getRecorderId() != NO_RECORDER_ID

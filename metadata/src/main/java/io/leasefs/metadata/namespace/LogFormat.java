@@ -4,43 +4,63 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.ImageHeader;
 import java.util.List;
 
 /**
- * The versions of a log entry. A member that knows only {@link #PREVIOUS_VERSION} stops at an entry of {@link
- * #CURRENT_VERSION}, and ignores the fields that it does not know. So a leader writes the previous version, without
- * such fields, until every member is upgraded.
+ * The versions of a log entry. A member stops at an entry of a version above its own, and ignores the fields that it
+ * does not know. So a leader writes the lowest version among the members, without the fields of later ones.
  */
 public final class LogFormat {
-    public static final int PREVIOUS_VERSION = 3;
-    public static final int CURRENT_VERSION = 4;
+    /** Release 0.1.0. Its stored messages have only field numbers below 100. */
+    public static final int VERSION_3 = 3;
 
-    /** In every stored message, the fields from this number on need {@link #CURRENT_VERSION}. */
-    public static final int FIRST_CURRENT_FIELD_NUMBER = 100;
+    /** Release 0.2.0. Its stored messages have only field numbers below 500. */
+    public static final int VERSION_4 = 4;
+
+    public static final int VERSION_5 = 5;
+    public static final int CURRENT_VERSION = VERSION_5;
 
     private LogFormat() {}
 
-    public static boolean needsCurrentVersion(Edit edit) {
-        return !removeCurrentFields(edit).equals(edit);
+    /** Returns whether an entry of {@code version} can hold every field of {@code edit}. */
+    public static boolean isSupported(Edit edit, int version) {
+        return version == CURRENT_VERSION || convertToVersion(edit, version).equals(edit);
     }
 
-    /** Returns {@code edit} as a member of {@link #PREVIOUS_VERSION} reads it. */
-    static Edit convertToPreviousVersion(Edit edit) {
-        return (Edit) removeCurrentFields(edit);
+    /** Returns {@code edit} as a member of {@code version} reads it. */
+    static Edit convertToVersion(Edit edit, int version) {
+        return switch (version) {
+            case VERSION_3 -> (Edit) removeFields(edit, 100);
+            case VERSION_4 -> (Edit) removeFields(edit, 500);
+            default -> edit;
+        };
     }
 
-    private static Message removeCurrentFields(Message message) {
+    private static Message removeFields(Message message, int firstFieldNumber) {
         Message.Builder result = message.toBuilder();
         message.getAllFields().forEach((field, value) -> {
-            if (field.getNumber() >= FIRST_CURRENT_FIELD_NUMBER) {
+            if (field.getNumber() >= firstFieldNumber) {
                 result.clearField(field);
             } else if (value instanceof Message child) {
-                result.setField(field, removeCurrentFields(child));
+                result.setField(field, removeFields(child, firstFieldNumber));
             } else if (field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField()) {
                 List<?> children = (List<?>) value;
-                result.setField(field, Lists.transform(children, child -> removeCurrentFields((Message) child)));
+                result.setField(
+                        field, Lists.transform(children, child -> removeFields((Message) child, firstFieldNumber)));
             }
         });
         return result.build();
+    }
+
+    /** Returns the highest version among the entries that an image covers. */
+    public static int getVersion(ImageHeader header) {
+        return Math.max(header.getLogFormatVersion(), header.getIsLogFormatCurrent() ? VERSION_4 : VERSION_3);
+    }
+
+    /** Stores {@code version} in those fields of {@code header} that a member of that version knows. */
+    static ImageHeader.Builder setVersion(ImageHeader.Builder header, int version) {
+        return header.setIsLogFormatCurrent(version >= VERSION_4)
+                .setLogFormatVersion(version >= VERSION_5 ? version : 0);
     }
 }

@@ -52,7 +52,6 @@ public final class MetadataState {
     private final ChunkServerTable chunkServers;
     private long appliedIndex;
     private Maintenance maintenance;
-    private boolean isLogFormatCurrent;
     private List<HoldRecord> holdsToLoad;
 
     /** Starts to load an image. {@link #linkBlock}, {@link #loadBlock} and {@link #finishLoading} complete the state. */
@@ -60,9 +59,9 @@ public final class MetadataState {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
         maintenance = header.getMaintenance();
-        isLogFormatCurrent = header.getIsLogFormatCurrent();
         idAllocator = new IdAllocator(header.getIdCounters());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
+        namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         fileEditor = new FileEditor(namespace, idAllocator, sessions);
         uploadEditor = new UploadEditor(namespace, fileEditor, sessions);
@@ -129,10 +128,9 @@ public final class MetadataState {
     }
 
     private StateSnapshot takeSnapshot(Maintenance storedMaintenance) {
-        ImageHeader header = ImageHeader.newBuilder()
+        ImageHeader header = LogFormat.setVersion(ImageHeader.newBuilder(), getLogFormatVersion())
                 .setAppliedIndex(appliedIndex)
                 .setMaintenance(storedMaintenance)
-                .setIsLogFormatCurrent(isLogFormatCurrent)
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
@@ -154,11 +152,9 @@ public final class MetadataState {
         return appliedIndex;
     }
 
-    /**
-     * Returns whether an entry of {@link LogFormat#CURRENT_VERSION} was applied, whose rules then apply permanently.
-     */
-    public boolean isLogFormatCurrent() {
-        return isLogFormatCurrent;
+    /** Returns the highest version of an applied entry, whose rules then apply permanently. */
+    public int getLogFormatVersion() {
+        return namespace.getLogFormatVersion();
     }
 
     public LogPosition getAppliedPosition() {
@@ -236,20 +232,20 @@ public final class MetadataState {
 
     public List<MetadataResponse> applyEntry(long index, LogEntry entry, EditObserver observer) throws IOException {
         int version = entry.getFormatVersion();
-        if (version != LogFormat.CURRENT_VERSION && version != LogFormat.PREVIOUS_VERSION) {
-            throw new IOException("log entry %d has format version %d, expected %d or %d"
-                    .formatted(index, version, LogFormat.PREVIOUS_VERSION, LogFormat.CURRENT_VERSION));
+        if (version < LogFormat.VERSION_3 || version > LogFormat.CURRENT_VERSION) {
+            throw new IOException("log entry %d has format version %d, expected %d to %d"
+                    .formatted(index, version, LogFormat.VERSION_3, LogFormat.CURRENT_VERSION));
         }
-        isLogFormatCurrent |= version == LogFormat.CURRENT_VERSION;
+        namespace.raiseLogFormatVersion(version);
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
         for (Edit edit : entry.getEditsList()) {
             feedEditor.startEdit(edit, entry.getTimeMillis());
             try {
-                // A leader of the previous version logs the fields of a later client without knowing them.
+                // A leader of an earlier version logs the fields of a later client without knowing them.
                 responses.add(applyEdit(
-                        isLogFormatCurrent ? edit : LogFormat.convertToPreviousVersion(edit),
+                        LogFormat.convertToVersion(edit, getLogFormatVersion()),
                         entry.getTimeMillis(),
                         responses.size(),
                         observer));
@@ -324,7 +320,8 @@ public final class MetadataState {
 
     private MetadataResponse applyClientEdit(EditRequest request, long timeMillis) throws LeaseFsException {
         long sessionId = request.getSessionId();
-        if (isLogFormatCurrent && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
+        if (getLogFormatVersion() >= LogFormat.VERSION_4
+                && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
             retentionGuard.checkEdit(request);
         }
         switch (request.getOperationCase()) {

@@ -47,6 +47,7 @@ public final class Namespace {
     private final Supplier<TrashEditor> trashEditor;
     private long fileCount;
     private long expiryClockMillis;
+    private int logFormatVersion;
 
     /**
      * A path that is about to be created, so that an edit resolves it once. It is valid until the tree changes.
@@ -108,6 +109,15 @@ public final class Namespace {
 
     void advanceExpiryClock(long clockMillis) {
         expiryClockMillis = Math.max(expiryClockMillis, clockMillis);
+    }
+
+    /** Returns the version of {@link LogFormat} whose rules the edits follow. */
+    int getLogFormatVersion() {
+        return logFormatVersion;
+    }
+
+    void raiseLogFormatVersion(int version) {
+        logFormatVersion = Math.max(logFormatVersion, version);
     }
 
     /** Returns the lowest id above {@code directoryId} of a directory with a retention policy, or 0. */

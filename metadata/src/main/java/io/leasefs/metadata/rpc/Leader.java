@@ -51,7 +51,7 @@ public final class Leader implements LeaderContext {
         this.state = state;
         this.storage = storage;
         var expiryClock = new ExpiryClock(loop, state.getNamespace().getExpiryClockMillis());
-        editBatcher = new EditBatcher(loop, editLog, term, expiryClock::getMillis, state::isLogFormatCurrent);
+        editBatcher = new EditBatcher(loop, editLog, term, expiryClock::getMillis, state::getLogFormatVersion);
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());

@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
@@ -28,11 +29,27 @@ class LogFormatTest {
     @Test
     void keepsPreviousImageVersionUntilFirstCurrentEntry() throws IOException {
         MetadataState state = MetadataState.createEmpty();
-        state.applyEntry(1, createEntry(LogFormat.PREVIOUS_VERSION));
-        assertThat(reloadState(state, 4).isLogFormatCurrent()).isFalse();
+        state.applyEntry(1, createEntry(LogFormat.VERSION_3));
+        assertThat(reloadState(state, 4).getLogFormatVersion()).isEqualTo(3);
 
-        state.applyEntry(2, createEntry(LogFormat.CURRENT_VERSION));
-        assertThat(reloadState(state, 5).isLogFormatCurrent()).isTrue();
+        state.applyEntry(2, createEntry(LogFormat.VERSION_4));
+        assertThat(reloadState(state, 5).getLogFormatVersion()).isEqualTo(4);
+
+        state.applyEntry(3, createEntry(LogFormat.VERSION_5));
+        assertThat(reloadState(state, 6).getLogFormatVersion()).isEqualTo(5);
+    }
+
+    @Test
+    void version4LacksTheFieldsOfVersion5() {
+        Edit.Builder edit = Edit.newBuilder();
+        edit.getClientEditBuilder().getFeedBuilder().getClaimBuilder().setRecorderId(1);
+        Edit version4Edit = edit.build();
+        edit.getClientEditBuilder().getFeedBuilder().getClaimBuilder().setKeyFrameSample(ByteString.copyFromUtf8("a"));
+
+        assertThat(LogFormat.isSupported(version4Edit, LogFormat.VERSION_4)).isTrue();
+        assertThat(LogFormat.isSupported(edit.build(), LogFormat.VERSION_4)).isFalse();
+        assertThat(LogFormat.convertToVersion(edit.build(), LogFormat.VERSION_4))
+                .isEqualTo(version4Edit);
     }
 
     private static MetadataState reloadState(MetadataState state, int expectedImageVersion) throws IOException {
@@ -57,12 +74,12 @@ class LogFormatTest {
                 List.of("/"));
         Edit.Builder edit = Edit.newBuilder().setCreateToken(token);
         TokenRecord previousToken = token.toBuilder().clearCanRecord().build();
-        assertThat(LogFormat.needsCurrentVersion(edit.build())).isTrue();
-        assertThat(LogFormat.needsCurrentVersion(
-                        Edit.newBuilder().setCreateToken(previousToken).build()))
-                .isFalse();
+        assertThat(LogFormat.isSupported(edit.build(), LogFormat.VERSION_3)).isFalse();
+        assertThat(LogFormat.isSupported(
+                        Edit.newBuilder().setCreateToken(previousToken).build(), LogFormat.VERSION_3))
+                .isTrue();
 
-        var driver = new StateDriver(LogFormat.PREVIOUS_VERSION);
+        var driver = new StateDriver(LogFormat.VERSION_3);
         driver.applyEdit(edit);
         assertThat(driver.getState().getTokens().listTokens("")).containsExactly(previousToken);
     }

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.base.Throwables;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
@@ -121,7 +122,8 @@ final class GroupAdministrator {
                         member,
                         knownMembers);
             }
-            if (!transport.isPeerUpgraded(member) && !node.getCurrentConf().contains(PeerId.parsePeer(member))) {
+            if (transport.getLogFormatVersion(member) < LogFormat.CURRENT_VERSION
+                    && !node.getCurrentConf().contains(PeerId.parsePeer(member))) {
                 throw LeaseFsException.create(
                         INVALID_ARGUMENT,
                         "metadata server %s runs an older release than the leader. Upgrade it first",

@@ -55,9 +55,9 @@ final class PeerTransport implements AutoCloseable {
         return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
     }
 
-    synchronized boolean isPeerUpgraded(String address) {
+    synchronized int getLogFormatVersion(String address) {
         PeerChannel channel = channelsByAddress.get(address);
-        return channel != null && channel.isUpgraded();
+        return channel == null ? 0 : channel.getLogFormatVersion();
     }
 
     synchronized long getRoundTripNanos(String address) {

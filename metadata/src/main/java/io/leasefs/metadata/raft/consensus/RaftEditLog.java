@@ -160,9 +160,9 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
-    public boolean areAllMembersUpgraded() {
+    public int getCommonFormatVersion() {
         RaftMember current = member;
-        return current != null && current.areAllMembersUpgraded();
+        return current == null ? 0 : current.getCommonFormatVersion();
     }
 
     @Override

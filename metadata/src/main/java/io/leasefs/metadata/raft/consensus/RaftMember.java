@@ -10,6 +10,7 @@ import com.google.common.annotations.VisibleForTesting;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
 import io.leasefs.metadata.raft.storage.DiskReserve;
@@ -188,9 +189,11 @@ final class RaftMember implements AutoCloseable {
         return membership;
     }
 
-    boolean areAllMembersUpgraded() {
+    int getCommonFormatVersion() {
         return Memberships.listAddresses(membership).stream()
-                .allMatch(member -> member.equals(context.address()) || transport.isPeerUpgraded(member));
+                .filter(member -> !member.equals(context.address()))
+                .mapToInt(transport::getLogFormatVersion)
+                .reduce(LogFormat.CURRENT_VERSION, Math::min);
     }
 
     void requestImageVerification() {

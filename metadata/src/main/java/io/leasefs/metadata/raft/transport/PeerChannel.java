@@ -8,7 +8,6 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
-import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.MemberMessage;
 import java.io.IOException;
@@ -60,9 +59,9 @@ public final class PeerChannel {
         return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
     }
 
-    /** Returns whether the member's latest response says that it can apply this release's log entries. */
-    public boolean isUpgraded() {
-        return logFormatVersion >= MetadataState.LOG_FORMAT_VERSION;
+    /** Returns the highest log format version that the member can apply, by its latest response, or 0. */
+    public int getLogFormatVersion() {
+        return logFormatVersion;
     }
 
     /** Returns the shorter round trip of the last two heartbeats, so that one pause does not count. */

@@ -12,6 +12,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.StorageDevice;
 import io.leasefs.metadata.raft.jraft.MemberNode;
@@ -193,7 +194,7 @@ final class TestMember implements StorageDevice {
     }
 
     boolean areAllMembersUpgraded() {
-        return log.areAllMembersUpgraded();
+        return log.getCommonFormatVersion() == LogFormat.CURRENT_VERSION;
     }
 
     Membership getMembership() {
