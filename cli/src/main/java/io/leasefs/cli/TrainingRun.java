@@ -34,7 +34,7 @@ public final class TrainingRun {
         try (PortRange ports = PortRange.reservePorts(1);
                 var loops = new EventLoopPool("training", 1);
                 var network = new SocketNetwork(CLUSTER_ID, TransportSecurity.LOOPBACK_CLIENT)) {
-            String address = PortRange.LOOPBACK_HOST + ":" + ports.getBasePort();
+            String address = ports.getBaseAddress();
             network.listen(Protocols.METADATA, loops.getLoops()::getFirst, EmptyNamespace::new);
             network.bindControlPlane(address, List.of());
             Files.writeString(configFile, "cluster.id=%s\nmetadata.addresses=%s\n".formatted(CLUSTER_ID, address));

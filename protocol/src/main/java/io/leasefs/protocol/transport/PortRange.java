@@ -58,6 +58,11 @@ public final class PortRange implements AutoCloseable {
         return basePort;
     }
 
+    /** Returns the {@code host:port} of the first port. */
+    public String getBaseAddress() {
+        return LOOPBACK_HOST + ":" + basePort;
+    }
+
     @Override
     public void close() {
         reservations.forEach(DatagramSocket::close);

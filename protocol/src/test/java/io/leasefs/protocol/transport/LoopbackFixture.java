@@ -14,10 +14,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ final class LoopbackFixture implements AutoCloseable {
     static final long TIMEOUT_SECONDS = 60;
     static final TransportSecurity LOOPBACK_NODE =
             TransportSecurity.createLoopbackNode(ByteString.copyFromUtf8("node secret"));
+    private static final Queue<PortRange> RESERVED_PORTS = new ConcurrentLinkedQueue<>();
 
     final BlockingQueue<Throwable> uncaughtExceptions = new LinkedBlockingQueue<>();
     final EventLoopPool pool = new EventLoopPool("test", 2, (thread, error) -> uncaughtExceptions.add(error));
@@ -82,19 +84,12 @@ final class LoopbackFixture implements AutoCloseable {
         return new Protocol<>(name, plane, BytesValue.getDefaultInstance(), BytesValue.getDefaultInstance(), true);
     }
 
-    /** Binds a random port below the ephemeral range, and returns its address. */
+    /** Binds a port that no other test draws until this JVM exits, also while its server is down. Returns the address. */
     static String bindFreePort(Binder binder) throws IOException {
-        for (int attempt = 0; ; attempt++) {
-            String address = "127.0.0.1:" + ThreadLocalRandom.current().nextInt(22_000, 32_000);
-            try {
-                binder.bindAddress(address);
-                return address;
-            } catch (IOException error) {
-                if (attempt == 100) {
-                    throw error;
-                }
-            }
-        }
+        PortRange port = PortRange.reservePorts(1);
+        RESERVED_PORTS.add(port);
+        binder.bindAddress(port.getBaseAddress());
+        return port.getBaseAddress();
     }
 
     static <T> T takeElement(BlockingQueue<T> queue) throws InterruptedException {

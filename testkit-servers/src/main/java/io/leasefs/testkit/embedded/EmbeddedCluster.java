@@ -85,7 +85,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     /** Returns a loopback {@code host:port} that no other test uses until the cluster is closed. */
     public String reserveAddress() throws IOException {
         reservedPorts.add(PortRange.reservePorts(1));
-        return PortRange.LOOPBACK_HOST + ":" + reservedPorts.getLast().getBasePort();
+        return reservedPorts.getLast().getBaseAddress();
     }
 
     /** Returns a client configuration file with the root token. */

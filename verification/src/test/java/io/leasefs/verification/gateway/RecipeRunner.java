@@ -4,10 +4,9 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.verification.acceptance.RunningCommand;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ final class RecipeRunner implements AutoCloseable {
     final Map<String, String> variables = new HashMap<>();
     private final Path workingDirectory;
     private final List<Process> processes = new ArrayList<>();
+    private final List<PortRange> reservedPorts = new ArrayList<>();
 
     RecipeRunner(GatewayFixture gateway, Path workingDirectory) throws IOException {
         this.workingDirectory = workingDirectory;
@@ -49,10 +49,8 @@ final class RecipeRunner implements AutoCloseable {
 
     /** Starts HAProxy with the documented configuration, and returns once it listens. */
     void startProxy() throws Exception {
-        InetAddress host = InetAddress.ofLiteral("127.0.0.3");
-        try (var socket = new ServerSocket(0, 1, host)) {
-            variables.put("PROXY", host.getHostAddress() + ":" + socket.getLocalPort());
-        }
+        reservedPorts.add(PortRange.reservePorts(1));
+        variables.put("PROXY", "127.0.0.3:" + reservedPorts.getLast().getBasePort());
         RunningCommand proxy = startScript("PATH=$PATH:/usr/sbin; exec haproxy -f '" + DOCS + "/examples/haproxy.cfg'");
         waitUntil("HAProxy listens", () -> {
             assertThat(processes.getLast().isAlive()).as(proxy.getErrorText()).isTrue();
@@ -74,6 +72,7 @@ final class RecipeRunner implements AutoCloseable {
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();
         }
+        reservedPorts.forEach(PortRange::close);
     }
 
     private RunningCommand startScript(String script) throws IOException {

@@ -8,10 +8,12 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.transport.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +21,12 @@ class MetadataNodeTest {
     @TempDir
     Path directory;
 
-    private final String address = TestGroup.findFreeAddress();
+    @AutoClose
+    private final PortRange port = PortRange.reservePorts(1);
+
+    private final String address = port.getBaseAddress();
+
+    MetadataNodeTest() throws IOException {}
 
     private MetadataNodeConfig createConfig(String clusterId, String memberAddress) {
         return new MetadataNodeConfig(

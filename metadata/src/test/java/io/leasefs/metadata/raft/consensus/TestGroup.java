@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.leasefs.metadata.raft.LogLimits;
+import io.leasefs.protocol.transport.PortRange;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -33,10 +32,14 @@ public final class TestGroup implements AutoCloseable {
     /** The attempts together outlast the grace period of the vote gate. */
     private static final int ROUNDS_PER_ATTEMPT = 3;
 
+    /** Differs between groups, so that the handshake refuses a member of another test. */
+    final String clusterId = UUID.randomUUID().toString();
+
     final LogLimits limits;
     final List<TestMember> members = new CopyOnWriteArrayList<>();
     final List<String> acknowledgedEntries = new ArrayList<>();
     private final Path directory;
+    private final List<PortRange> reservedPorts = new ArrayList<>();
     private int nextEntryNumber;
 
     TestGroup(Path directory, int memberCount, LogLimits limits) throws IOException {
@@ -55,23 +58,11 @@ public final class TestGroup implements AutoCloseable {
         return members.getLast();
     }
 
-    private void createMembers(int memberCount) {
+    private void createMembers(int memberCount) throws IOException {
         while (members.size() < memberCount) {
-            String address = findFreeAddress();
-            if (!getAddresses().contains(address)) {
-                members.add(new TestMember(this, address, directory.resolve("member-" + members.size())));
-            }
-        }
-    }
-
-    static String findFreeAddress() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(22000, 32000);
-            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return "127.0.0.1:" + port;
-            } catch (IOException _) {
-                // The port is in use.
-            }
+            reservedPorts.add(PortRange.reservePorts(1));
+            String address = reservedPorts.getLast().getBaseAddress();
+            members.add(new TestMember(this, address, directory.resolve("member-" + members.size())));
         }
     }
 
@@ -190,5 +181,6 @@ public final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         members.forEach(TestMember::stop);
+        reservedPorts.forEach(PortRange::close);
     }
 }

@@ -49,8 +49,6 @@ import org.apache.commons.io.FileUtils;
 
 /** A real member on a loopback port, with a disk and a network that a test can break. It can be restarted. */
 final class TestMember implements StorageDevice {
-    private static final String CLUSTER_ID = "test-cluster";
-
     final String address;
     final Path directory;
     List<String> configuredAddresses;
@@ -108,7 +106,7 @@ final class TestMember implements StorageDevice {
         fatalError = null;
         loopPool = new EventLoopPool("test-loop", 1, (_, failure) -> recordFatalError(failure));
         network = new SocketNetwork(
-                CLUSTER_ID, TransportSecurity.createLoopbackNode(ByteString.copyFromUtf8("node secret")));
+                group.clusterId, TransportSecurity.createLoopbackNode(ByteString.copyFromUtf8("node secret")));
         log = new RaftEditLog(new MemberContext(
                 address,
                 configuredAddresses,
