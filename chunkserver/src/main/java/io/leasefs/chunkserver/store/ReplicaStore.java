@@ -1,14 +1,16 @@
 package io.leasefs.chunkserver.store;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The replicas of one disk. A store keeps bytes durable and verifiable; which replica may exist, and when, is its
  * caller's decision. It may therefore hold several replicas of one chunk, which are independent of each other.
  *
  * <p>The store and its replicas are confined to one event loop, on which every future completes, unless a method
- * says otherwise. A future fails only with an {@link java.io.IOException}. The caller runs at most one operation
+ * says otherwise. A future fails only with an {@link IOException}. The caller runs at most one operation
  * that returns a future on a replica at a time; {@link UnsealedReplica#stopAppends} and reads are exempt.
  */
 public interface ReplicaStore {
@@ -26,6 +28,9 @@ public interface ReplicaStore {
      * {@link UnsealedReplica#fenceReplica} installs it atomically; until then a restart discards it.
      */
     CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
+
+    /** Sets what runs once the store finds that a transient I/O error has left its inventory incomplete. */
+    default void setReloadListener(Consumer<IOException> listener) {}
 
     /** Ends the store's periodic work permanently, because its disk is out of service. Every future still completes. */
     default void stopMaintenance() {}

@@ -146,6 +146,7 @@ public final class Volume {
         return stores.openStore(attachedDisk)
                 .thenCompose(openedStore -> {
                     store = openedStore;
+                    openedStore.setReloadListener(this::markFailed);
                     return openedStore.loadReplicas();
                 })
                 .thenCompose(replicas -> isFailed

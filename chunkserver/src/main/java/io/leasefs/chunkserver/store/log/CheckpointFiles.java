@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * file of format version 1 is {@code u32 checksum, Checkpoint}. Methods block.
  */
 final class CheckpointFiles {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
     static final int COPY_COUNT = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
@@ -34,8 +34,23 @@ final class CheckpointFiles {
     /** Follows the checksum in format version 1, where it is the tag of the first field. No frame is that long. */
     private static final byte VERSION_1_TAG = 8;
 
-    /** The intact part of one file, which ends with the frame that has {@code replayAddress}. */
-    record Copy(String path, long sizeBytes, int formatVersion, long salt, long replayAddress) {}
+    /**
+     * The intact part of one file, which ends with the frame that has {@code replayAddress}.
+     *
+     * @param isDamaged whether no interrupted write explains the rest of the file, which may then hold later checkpoints
+     */
+    record Copy(String path, long sizeBytes, int formatVersion, long salt, long replayAddress, boolean isDamaged) {
+        Copy withDamage() {
+            return new Copy(path, sizeBytes, formatVersion, salt, replayAddress, true);
+        }
+    }
+
+    /** The bytes at a position were read, and are no intact frame. */
+    private static final class InvalidFrameException extends IOException {
+        InvalidFrameException(String message) {
+            super(message);
+        }
+    }
 
     private record Frame(ByteBuffer message, long endPosition) {}
 
@@ -92,7 +107,14 @@ final class CheckpointFiles {
         if (copies.isEmpty()) {
             throw new IOException("disk " + disk.getName() + " has no intact checkpoint");
         }
-        copies.sort(Comparator.comparingLong(Copy::replayAddress));
+        copies.sort(Comparator.comparingLong(Copy::replayAddress).thenComparing(copy -> !copy.isDamaged()));
+        if (copies.getLast().isDamaged()) {
+            throw new IOException("disk %s has no intact checkpoint: %s is damaged after position %d"
+                    .formatted(
+                            disk.getName(),
+                            copies.getLast().path(),
+                            copies.getLast().sizeBytes()));
+        }
         return copies;
     }
 
@@ -112,21 +134,51 @@ final class CheckpointFiles {
         try (DiskFile file = disk.openFile(path)) {
             syncFile(disk, file, path);
             var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
-            for (long position = 0; position < bufferedFile.getSize(); ) {
-                Frame frame = readFrame(bufferedFile, position);
-                Checkpoint content = parseScalarFields(frame.message());
-                position = frame.endPosition();
-                if (!content.getIsPartial()) {
-                    copy = new Copy(
-                            path, position, content.getFormatVersion(), content.getSalt(), content.getReplayAddress());
+            long position = 0;
+            try {
+                while (position < bufferedFile.getSize()) {
+                    Frame frame = readFrame(bufferedFile, position);
+                    Checkpoint content = parseScalarFields(frame.message());
+                    position = frame.endPosition();
+                    if (!content.getIsPartial()) {
+                        copy = new Copy(
+                                path,
+                                position,
+                                content.getFormatVersion(),
+                                content.getSalt(),
+                                content.getReplayAddress(),
+                                false);
+                    }
                 }
+            } catch (InvalidFrameException error) {
+                // An interrupted write leaves at most the last frame of its own checkpoint.
+                if (copy == null || countCheckpoints(bufferedFile, position) > 1) {
+                    throw error;
+                }
+                LOG.warn("Ignoring the end of {} on disk {}: {}", path, disk.getName(), error.getMessage());
             }
+            return copy;
         } catch (ResourceLimitException error) {
             throw error;
         } catch (IOException error) {
             LOG.warn("Cannot read all of {} on disk {}: {}", path, disk.getName(), error.toString());
+            return copy == null ? null : copy.withDamage();
         }
-        return copy;
+    }
+
+    /** Counts the intact frames without {@code is_partial} from {@code startPosition} on. */
+    private static int countCheckpoints(ReadableFile file, long startPosition) throws IOException {
+        int checkpointCount = 0;
+        for (long position = startPosition; position < file.getSize(); ) {
+            try {
+                Frame frame = readFrame(file, position);
+                checkpointCount += parseScalarFields(frame.message()).getIsPartial() ? 0 : 1;
+                position = frame.endPosition();
+            } catch (InvalidFrameException _) {
+                position += Disk.BLOCK_BYTES;
+            }
+        }
+        return checkpointCount;
     }
 
     /** Skips the segments and the records, whose parsing would take most of the processor time of a start. */
@@ -161,12 +213,13 @@ final class CheckpointFiles {
         long frameBytes =
                 isVersion1 ? file.getSize() : PREFIX_BYTES + Integer.toUnsignedLong(prefix.getInt(Integer.BYTES));
         if (frameBytes > Math.min(file.getSize() - position, MAX_FRAME_BYTES)) {
-            throw new IOException("the frame at position %d has the invalid size %d".formatted(position, frameBytes));
+            throw new InvalidFrameException(
+                    "the frame at position %d has the invalid size %d".formatted(position, frameBytes));
         }
         ByteBuffer bytes = ByteBuffer.allocate((int) frameBytes);
         file.readBytes(bytes, position);
         if (bytes.clear().getInt() != Crc32c.computeChecksum(bytes)) {
-            throw new IOException("the frame at position %d fails its CRC32C".formatted(position));
+            throw new InvalidFrameException("the frame at position %d fails its CRC32C".formatted(position));
         }
         return new Frame(
                 bytes.position(isVersion1 ? Integer.BYTES : PREFIX_BYTES),

@@ -53,6 +53,20 @@ final class DedicatedFiles {
         return getSubdirectory(serialNumber) + "/" + serialNumber + SUFFIX;
     }
 
+    /** Blocks. */
+    static boolean hasFiles(Disk disk) throws IOException {
+        try {
+            for (String subdirectory : disk.listDirectory(DIRECTORY)) {
+                if (!disk.listDirectory(DIRECTORY + "/" + subdirectory).isEmpty()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
     static String getSubdirectory(long serialNumber) {
         return DIRECTORY + "/" + Math.floorMod(serialNumber, SUBDIRECTORY_COUNT);
     }

@@ -33,6 +33,7 @@ final class Defragmenter {
     /** Sorted, because replicas that were created together are interleaved and can share reads. */
     private final LongAVLTreeSet pendingSerialNumbers = new LongAVLTreeSet();
 
+    private boolean isStarted;
     private boolean isRunning;
     private boolean isMoving;
 
@@ -41,6 +42,12 @@ final class Defragmenter {
         this.log = log;
         this.pacer = new DefragmentationPacer(log);
         this.releaseListener = releaseListener;
+    }
+
+    /** Until this call, replicas are only queued. */
+    void start() {
+        isStarted = true;
+        scheduleStart();
     }
 
     /** Returns false while it has no work, or waits for free space or a lower append rate. */
@@ -86,7 +93,7 @@ final class Defragmenter {
     }
 
     private void scheduleStart() {
-        if (!isRunning && !pendingSerialNumbers.isEmpty()) {
+        if (isStarted && !isRunning && !pendingSerialNumbers.isEmpty()) {
             isRunning = true;
             continueAfter(pacer.waitForStart(START_DELAY));
         }

@@ -11,6 +11,7 @@ import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import java.util.List;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,14 @@ final class LogLoader {
      * @param oldestReplayAddress where the oldest intact checkpoint copy begins its replay
      * @param isCheckpointCurrent whether both copies have this format version and are past every segment
      */
-    record LoadedLog(BatchFormat format, int nextSegment, long oldestReplayAddress, boolean isCheckpointCurrent) {}
+    record LoadedLog(
+            BatchFormat format,
+            int nextSegment,
+            long oldestReplayAddress,
+            boolean isCheckpointCurrent,
+            SegmentMarker writtenMarker,
+            SegmentMarker deletedMarker,
+            UnreadBatches unreadBatches) {}
 
     private LogLoader() {}
 
@@ -42,31 +50,59 @@ final class LogLoader {
         Copy copy = copies.getLast();
         var format = new BatchFormat(copy.salt());
         int replaySegment = Addresses.getSegment(copy.replayAddress());
+        List<String> names = disk.listDirectory(Addresses.DIRECTORY);
+        var writtenMarker = new SegmentMarker(disk, SegmentMarker.WRITTEN_SUFFIX, names);
+        var deletedMarker = new SegmentMarker(disk, SegmentMarker.DELETED_SUFFIX, names);
+        if (deletedMarker.getSegment() > 0 && replaySegment <= deletedMarker.getSegment()) {
+            throw new IOException(
+                    "both checkpoints on disk %s have lost their ends: they need segment %d, and segments up to %d were reclaimed"
+                            .formatted(disk.getName(), replaySegment, deletedMarker.getSegment()));
+        }
+        var replay = new LogReplay(disk, format, catalog, copy.replayAddress());
         int lastSegment = replaySegment;
         try {
-            loadCheckpoint(disk, copy, catalog);
-            var replay = new LogReplay(disk, format, catalog, copy.replayAddress());
-            for (SegmentTable.Segment segment : catalog.getSegments().listSegments(replaySegment)) {
-                lastSegment = segment.number;
-                replay.replaySegment(Math.max(copy.replayAddress(), Addresses.createAddress(segment.number, 0)));
+            loadCheckpoint(disk, copy, names, catalog);
+            var numbers = new TreeSet<Integer>();
+            catalog.getSegments().listSegments(replaySegment).forEach(segment -> numbers.add(segment.number));
+            if (writtenMarker.getSegment() >= Math.max(1, replaySegment)) {
+                // No later batch would show that this segment is missing.
+                numbers.add(writtenMarker.getSegment());
+            }
+            for (int number : numbers) {
+                lastSegment = number;
+                replay.replaySegment(Math.max(copy.replayAddress(), Addresses.createAddress(number, 0)));
             }
             replay.finishReplay();
         } catch (RuntimeException error) {
             throw new IOException("the log on disk " + disk.getName() + " has inconsistent records: " + error, error);
+        }
+        UnreadBatches unreadBatches = replay.getUnreadBatches();
+        unreadBatches.checkErrorsPersist();
+        if (!unreadBatches.addresses().isEmpty()) {
+            // A later load may read the missing records, whose serial numbers must therefore stay unused.
+            catalog.raiseSerialNumber((long) (lastSegment + 1) << Integer.SIZE);
         }
         discardIncompleteEntries(catalog);
         long oldestReplayAddress = copies.getFirst().replayAddress();
         boolean isCheckpointCurrent = copies.size() == CheckpointFiles.COPY_COUNT
                 && copies.stream().allMatch(other -> other.formatVersion() == CheckpointFiles.FORMAT_VERSION)
                 && oldestReplayAddress == copy.replayAddress()
+                && writtenMarker.getSegment() < Math.max(1, replaySegment)
                 && catalog.getSegments().listSegments(replaySegment).isEmpty();
-        return new LoadedLog(format, lastSegment + 1, oldestReplayAddress, isCheckpointCurrent);
+        return new LoadedLog(
+                format,
+                lastSegment + 1,
+                oldestReplayAddress,
+                isCheckpointCurrent,
+                writtenMarker,
+                deletedMarker,
+                unreadBatches);
     }
 
     /** Opens only the segments whose size the checkpoint lacks, because a full disk has over 20,000. */
-    private static void loadCheckpoint(Disk disk, Copy copy, Catalog catalog) throws IOException {
+    private static void loadCheckpoint(Disk disk, Copy copy, List<String> names, Catalog catalog) throws IOException {
         SegmentTable segments = catalog.getSegments();
-        for (String name : disk.listDirectory(Addresses.DIRECTORY)) {
+        for (String name : names) {
             Integer number = Addresses.parseSegmentName(name);
             if (number != null) {
                 segments.addSegment(number);

@@ -7,9 +7,12 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ReadableFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,12 @@ final class LogReplay {
     private final BatchFormat format;
     private final Catalog catalog;
     private final LongSet suspectSerialNumbers = new LongOpenHashSet();
+
+    /** Where reads have failed since {@code appliedAddress}. */
+    private final LongList failedAddresses = new LongArrayList();
+
+    /** Those of the failed reads that no copy of a table has replaced. */
+    private final LongList unreadAddresses = new LongArrayList();
 
     /** The address after the last batch that the catalog includes. */
     private long appliedAddress;
@@ -54,8 +63,13 @@ final class LogReplay {
         } catch (ResourceLimitException error) {
             throw error;
         } catch (IOException error) {
-            recordDamage(startAddress, error.toString());
+            recordReadError(startAddress, error);
         }
+    }
+
+    /** Valid after {@link #finishReplay}. */
+    UnreadBatches getUnreadBatches() {
+        return new UnreadBatches(disk, format, unreadAddresses);
     }
 
     /** Appends unreadable bytes to the replicas that may have lost records. Follows the last segment. */
@@ -111,7 +125,7 @@ final class LogReplay {
             }
             return batch;
         } catch (IOException error) {
-            recordDamage(address, error.toString());
+            recordReadError(address, error);
             return null;
         }
     }
@@ -141,9 +155,18 @@ final class LogReplay {
         }
         appliedAddress = batch.getEndAddress();
         damagedAddress = NO_DAMAGE;
+        failedAddresses.clear();
+    }
+
+    private void recordReadError(long address, IOException error) {
+        if (!(error instanceof NoSuchFileException)) {
+            failedAddresses.add(address);
+        }
+        recordDamage(address, error.toString());
     }
 
     private void suspectUnsealedReplicas() {
+        unreadAddresses.addAll(failedAddresses);
         catalog.listUnsealedEntries().forEach(entry -> suspectSerialNumbers.add(entry.serialNumber()));
     }
 

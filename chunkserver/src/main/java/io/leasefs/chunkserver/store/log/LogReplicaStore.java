@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private final long maxSegmentBytes;
     private final CompactionMode compactionMode;
     private final Catalog catalog = new Catalog(this);
+    private Consumer<IOException> reloadListener = _ -> {};
     private @Nullable OpenLog log;
     private @Nullable SpaceReclaimer reclaimer;
     private @Nullable Defragmenter defragmenter;
@@ -79,12 +81,15 @@ public final class LogReplicaStore implements ReplicaStore {
         this.attachedDisk = attachedDisk;
     }
 
-    /** Creates an empty store, and refuses a disk that holds segments. Blocks. */
+    /** Creates an empty store, and refuses a disk that holds segments or dedicated files. Blocks. */
     public static void formatStore(Disk disk, RandomGenerator random) throws IOException {
         disk.createDirectory(DIRECTORY);
         disk.syncDirectory("");
         if (disk.listDirectory(DIRECTORY).stream().anyMatch(name -> Addresses.parseSegmentName(name) != null)) {
             throw new IOException("cannot format " + disk.getName() + ": it holds log segments");
+        }
+        if (DedicatedFiles.hasFiles(disk)) {
+            throw new IOException("cannot format " + disk.getName() + ": it holds replica files");
         }
         CheckpointFiles.writeCheckpoint(
                 disk,
@@ -119,6 +124,11 @@ public final class LogReplicaStore implements ReplicaStore {
         long serialNumber = catalog.allocateSerialNumber();
         catalog.putEntry(new Unsealed(serialNumber, null, ExtentMap.EMPTY));
         return CompletableFuture.completedFuture(new UnsealedLogReplica(this, serialNumber, header, true));
+    }
+
+    @Override
+    public void setReloadListener(Consumer<IOException> listener) {
+        reloadListener = listener;
     }
 
     @Override
@@ -173,7 +183,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private CompletableFuture<List<StoredReplica>> openLog(LoadedLog loadedLog, SpareSegment spare, long startNanos) {
         long replayEndNanos = loop.getNanoTime();
         long segmentBytes = spare.segmentBytes();
-        var writer = new LogWriter(loop, attachedDisk, loadedLog.format(), catalog, loadedLog.nextSegment(), spare);
+        var writer = new LogWriter(loop, attachedDisk, loadedLog, catalog, spare);
         var openLog = new OpenLog(
                 maintenanceLoop,
                 attachedDisk,
@@ -200,6 +210,7 @@ public final class LogReplicaStore implements ReplicaStore {
                 new Checkpointer(openLog, loadedLog, checkpointIntervalBytes),
                 compactor,
                 dedicatedFiles,
+                loadedLog.deletedMarker(),
                 () -> getDefragmenter().isMoving());
         log = openLog;
         reclaimer = spaceReclaimer;
@@ -218,7 +229,15 @@ public final class LogReplicaStore implements ReplicaStore {
                     NANOSECONDS.toMillis(replayEndNanos - startNanos),
                     NANOSECONDS.toMillis(loop.getNanoTime() - replayEndNanos),
                     catalog.listUnsealedEntries().size());
-            spaceReclaimer.start();
+            loadedLog
+                    .unreadBatches()
+                    .watchErrors(
+                            openLog,
+                            () -> {
+                                spaceReclaimer.start();
+                                getDefragmenter().start();
+                            },
+                            cause -> reloadListener.accept(cause));
             catalog.listUnsealedEntries().forEach(getDefragmenter()::addReplica);
             getDefragmenter().addSealedReplicas(catalog.listSealedReplicas());
             if (compactionMode == CompactionMode.EAGER) {

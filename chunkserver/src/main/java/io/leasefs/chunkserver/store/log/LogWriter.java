@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.store.log;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.BatchFormat.Batch;
+import io.leasefs.chunkserver.store.log.LogLoader.LoadedLog;
 import io.leasefs.chunkserver.wire.AppendRecord;
 import io.leasefs.chunkserver.wire.BatchTable;
 import io.leasefs.chunkserver.wire.LogRecord;
@@ -50,6 +52,13 @@ final class LogWriter {
             return payloadBytes > 0;
         }
 
+        /** A record is stored in two tables, and that of a move can have megabytes. */
+        int getChargedBytes() {
+            return payloadBytes
+                    + REQUEST_OVERHEAD_BYTES
+                    + (record != null && record.hasMove() ? 2 * record.getMove().getSerializedSize() : 0);
+        }
+
         boolean isAppendOf(long serialNumber) {
             return record != null && record.hasAppend() && record.getSerialNumber() == serialNumber;
         }
@@ -84,21 +93,15 @@ final class LogWriter {
 
     private boolean isSegmentEndRequested;
 
-    LogWriter(
-            EventLoop loop,
-            AttachedDisk attachedDisk,
-            BatchFormat format,
-            Catalog catalog,
-            int firstSegment,
-            SpareSegment spare) {
+    LogWriter(EventLoop loop, AttachedDisk attachedDisk, LoadedLog loadedLog, Catalog catalog, SpareSegment spare) {
         this.loop = loop;
         this.attachedDisk = attachedDisk;
         this.catalog = catalog;
-        this.appender = new SegmentAppender(attachedDisk.disk(), format, spare);
+        this.appender = new SegmentAppender(attachedDisk.disk(), loadedLog.format(), spare, loadedLog.writtenMarker());
         this.spare = spare;
         this.pacer = new CommitPacer(loop.getNanoTime());
         this.budget = new BatchBudget(loop.getNanoTime());
-        this.nextAddress = Addresses.createAddress(firstSegment, 0);
+        this.nextAddress = Addresses.createAddress(loadedLog.nextSegment(), 0);
     }
 
     void setBatchListener(Runnable listener) {
@@ -316,6 +319,9 @@ final class LogWriter {
     }
 
     private void failBatch(IOException error, List<Request> requests) {
+        if (!(error instanceof DiskFullException)) {
+            requests.forEach(this::retainNamedSegments);
+        }
         skipToNextSegment();
         if (error instanceof DiskFullException && !isDiskFull) {
             isDiskFull = true;
@@ -325,6 +331,20 @@ final class LogWriter {
             requests.forEach(request -> request.result().completeExceptionally(error));
         }
         startBatch();
+    }
+
+    /** A failed batch may be durable nevertheless, and a restart then applies its seals and moves. */
+    private void retainNamedSegments(Request request) {
+        LogRecord.Builder record = request.record();
+        if (record != null) {
+            for (long address : Iterables.concat(
+                    record.getSeal().getFootprintList(), record.getMove().getNewAddressesList())) {
+                SegmentTable.Segment segment = catalog.getSegments().findSegment(Addresses.getSegment(address));
+                if (segment != null) {
+                    segment.failedBatchSegment = Addresses.getSegment(nextAddress);
+                }
+            }
+        }
     }
 
     private void skipToNextSegment() {
@@ -346,7 +366,7 @@ final class LogWriter {
                 largeAppends.add(request);
             } else {
                 requests.add(request);
-                takenBytes += request.payloadBytes() + REQUEST_OVERHEAD_BYTES;
+                takenBytes += request.getChargedBytes();
             }
         }
         boolean hasBacklog = largeAppends.size() > MAX_LARGE_APPEND_COUNT;
@@ -360,7 +380,7 @@ final class LogWriter {
         while (takenBytes < limitBytes && !queue.isEmpty()) {
             Request request = queue.remove();
             requests.add(request);
-            takenBytes += request.payloadBytes() + REQUEST_OVERHEAD_BYTES;
+            takenBytes += request.getChargedBytes();
         }
     }
 }

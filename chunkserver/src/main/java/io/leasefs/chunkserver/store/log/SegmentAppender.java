@@ -7,18 +7,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and syncs batches. Methods block, and only one task at a time calls them. */
 final class SegmentAppender {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentAppender.class);
     private static final ByteBuffer ZEROS =
             ByteBuffer.allocate(Disk.BLOCK_BYTES).asReadOnlyBuffer();
 
     private final Disk disk;
     private final BatchFormat format;
     private final SpareSegment spare;
+    private final SegmentMarker writtenMarker;
     private @Nullable DiskFile file;
 
-    SegmentAppender(Disk disk, BatchFormat format, SpareSegment spare) {
+    SegmentAppender(Disk disk, BatchFormat format, SpareSegment spare, SegmentMarker writtenMarker) {
+        this.writtenMarker = writtenMarker;
         this.disk = disk;
         this.spare = spare;
         this.format = format;
@@ -58,6 +63,18 @@ final class SegmentAppender {
                 error.addSuppressed(cleanupError);
             }
             throw error;
+        }
+        if (path != null) {
+            markSegment(Addresses.getSegment(address));
+        }
+    }
+
+    /** The batch is durable, so a failure must not fail it. */
+    private void markSegment(int segment) {
+        try {
+            writtenMarker.advanceTo(segment);
+        } catch (IOException error) {
+            LOG.warn("Cannot mark segment {} on disk {} as written: {}", segment, disk.getName(), error.toString());
         }
     }
 

@@ -18,6 +18,9 @@ final class SegmentTable {
         /** The sync at start-up failed, so the last batch may be readable but not durable. */
         boolean hasFailedSync;
 
+        /** The segment of the last failed batch that refers to this one, or 0. */
+        int failedBatchSegment;
+
         /** The compaction rounds that could not empty it. */
         int failedRoundCount;
 

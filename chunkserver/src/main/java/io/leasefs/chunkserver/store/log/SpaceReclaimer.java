@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.SegmentTable.Segment;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,7 +44,9 @@ final class SpaceReclaimer {
     private final Compactor compactor;
     private final BooleanSupplier isDefragmenting;
     private final DedicatedFiles dedicatedFiles;
+    private final SegmentMarker deletedMarker;
     private EventLoop.@Nullable Timer timer;
+    private boolean isStarted;
     private boolean isRunning;
     private boolean isCompacting;
     private boolean hasMissedStep;
@@ -55,7 +59,9 @@ final class SpaceReclaimer {
             Checkpointer checkpointer,
             Compactor compactor,
             DedicatedFiles dedicatedFiles,
+            SegmentMarker deletedMarker,
             BooleanSupplier isDefragmenting) {
+        this.deletedMarker = deletedMarker;
         this.log = log;
         this.disk = log.attachedDisk().disk();
         this.checkpointer = checkpointer;
@@ -64,7 +70,9 @@ final class SpaceReclaimer {
         this.isDefragmenting = isDefragmenting;
     }
 
+    /** Until this call, no checkpoint is written, and no segment or orphan is deleted. */
     void start() {
+        isStarted = true;
         checkpointer.start(() -> {
             dedicatedFiles.scanForOrphans(this::requestStep);
             requestStep();
@@ -86,7 +94,7 @@ final class SpaceReclaimer {
 
     void requestStep() {
         hasNewRequest = true;
-        if (!isRunning) {
+        if (isStarted && !isRunning) {
             isRunning = true;
             scheduleStep(STEP_DELAY);
         }
@@ -137,9 +145,12 @@ final class SpaceReclaimer {
                 .toList();
         List<Segment> deletableSegments = deadSegments.stream()
                 .filter(segment -> !checkpointer.isReplayed(segment.number))
+                .filter(segment -> !checkpointer.isReplayed(segment.failedBatchSegment))
                 .toList();
         if (!deletableSegments.isEmpty()) {
-            return deleteSegments(new ArrayDeque<>(deletableSegments)).thenCompose(_ -> fetchSpaceAndRunStep());
+            return log.runActionInBackground(() -> markDeletion(deletableSegments.getLast().number))
+                    .thenCompose(_ -> deleteSegments(new ArrayDeque<>(deletableSegments)))
+                    .thenCompose(_ -> fetchSpaceAndRunStep());
         }
         boolean isDeleting = hasNewDeletion;
         hasNewDeletion = false;
@@ -157,6 +168,16 @@ final class SpaceReclaimer {
             return completedFuture(false);
         }
         return completedFuture(startCompaction(space, isDeleting));
+    }
+
+    /** Lets a start refuse checkpoints that damage has rolled back to before {@code segment}. Blocks. */
+    private void markDeletion(int segment) throws IOException {
+        try {
+            deletedMarker.advanceTo(segment);
+            disk.syncDirectory(Addresses.DIRECTORY);
+        } catch (DiskFullException _) {
+            // The deletion frees the space that the next call needs.
+        }
     }
 
     /** One disk task per segment, so that a flush does not wait for many. */

@@ -169,7 +169,9 @@ final class LogAgingTest {
 
         assertThat(fixture.simulatedDisk.listFileSizes())
                 .containsEntry("log/checkpoint.0", sizeBytes + Disk.BLOCK_BYTES);
-        assertThat(operations).noneMatch(operation -> operation.type() == Operation.Type.RENAME);
+        assertThat(operations)
+                .noneMatch(operation -> operation.type() == Operation.Type.RENAME
+                        && !operation.path().endsWith(SegmentMarker.WRITTEN_SUFFIX));
         assertThat(fixture.restartStore()).hasSize(5001);
     }
 

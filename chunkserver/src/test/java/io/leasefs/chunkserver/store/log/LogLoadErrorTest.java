@@ -1,0 +1,242 @@
+package io.leasefs.chunkserver.store.log;
+
+import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.StoreFixture;
+import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.chunkserver.wire.MoveRecord;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.testkit.SimulatedDisk.Operation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A load that cannot see all records destroys no intact replica, and shortens none silently. */
+final class LogLoadErrorTest {
+    private static final int REPLICA_BYTES = 70_000;
+    private static final Duration MAINTENANCE_TIME = Duration.ofSeconds(30);
+    private static final List<String> CHECKPOINT_PATHS = List.of("log/checkpoint.0", "log/checkpoint.1");
+
+    private StoreFixture fixture = new StoreFixture(new LogStoreType(), 1, null);
+
+    @Test
+    void keepsReplicasWhoseRecordsWereUnreadableDuringOneLoad() throws IOException {
+        writeSealedReplica(0);
+        writeSealedReplica(1);
+        failSegmentOpens();
+        assertThat(fixture.restartStore()).isEmpty();
+        writeSealedReplica(2);
+        fixture.waitFor(writeSealedReplica(3).deleteReplica());
+        fixture.scheduler.runFor(Duration.ofMinutes(30));
+
+        fixture.simulatedDisk.setOpenFault(_ -> null);
+
+        verifyInventory(0, 1, 2);
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+        verifyInventory(0, 1, 2);
+    }
+
+    @Test
+    void requestsReloadOnceRecordsAreReadable() {
+        writeSealedReplica(0);
+        failSegmentOpens();
+        fixture.restartStore();
+        List<IOException> reloadCauses = new ArrayList<>();
+        fixture.store.setReloadListener(reloadCauses::add);
+        fixture.scheduler.runFor(Duration.ofMinutes(5));
+        assertThat(reloadCauses).isEmpty();
+
+        fixture.simulatedDisk.setOpenFault(_ -> null);
+
+        fixture.waitUntil(() -> reloadCauses.size() == 1);
+    }
+
+    @Test
+    void reclaimsSpaceAgainAfterErrorsHaveLastedForAnHour() {
+        writeSealedReplica(0);
+        failSegmentOpens();
+        fixture.restartStore();
+
+        fixture.scheduler.runFor(UnreadBatches.MAX_ERROR_DURATION.plusMinutes(2));
+
+        assertThat(fixture.listSegments()).isEmpty();
+    }
+
+    @Test
+    void failsLoadWhenDiskFailsDuringReplay() throws IOException {
+        writeSealedReplica(0);
+        fixture.host.cutPower();
+        fixture.simulatedDisk.observeOperations(operation -> {
+            if (operation.equals(new Operation(Operation.Type.SYNC_FILE, "log/1.segment"))) {
+                fixture.simulatedDisk.setFailed(true);
+            }
+        });
+
+        assertThatThrownBy(fixture::restartStore).hasMessageContaining("no intact checkpoint");
+    }
+
+    @Test
+    void neverLoadsFewerReplicasAfterDamageToAnyFrameOfBothCheckpoints() throws IOException {
+        for (int frameIndex = 0; frameIndex < writeDedicatedFiles(); frameIndex++) {
+            for (String path : CHECKPOINT_PATHS) {
+                fixture.simulatedDisk.flipBit(path, frameIndex * Disk.BLOCK_BYTES + 10);
+            }
+            assertThatThrownBy(fixture::restartStore).as("frame %d", frameIndex).hasMessageContaining("checkpoint");
+        }
+    }
+
+    @Test
+    void refusesCheckpointsThatAreBothTruncated() throws IOException {
+        int frameCount = writeDedicatedFiles();
+        for (String path : CHECKPOINT_PATHS) {
+            try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
+                file.truncate((frameCount - 1L) * Disk.BLOCK_BYTES);
+                file.sync();
+            }
+        }
+
+        assertThatThrownBy(fixture::restartStore).hasMessageContaining("were reclaimed");
+    }
+
+    @Test
+    void refusesTwoDamagedCheckpointsInDirectoryWithoutMarkers() throws IOException {
+        writeDedicatedFiles();
+        for (String path : fixture.simulatedDisk.listFileSizes().keySet()) {
+            if (path.endsWith(SegmentMarker.DELETED_SUFFIX)) {
+                deleteDurably(path);
+            }
+        }
+        CHECKPOINT_PATHS.forEach(path -> fixture.simulatedDisk.flipBit(path, 2 * Disk.BLOCK_BYTES + 10));
+
+        assertThatThrownBy(fixture::restartStore).hasMessageContaining("is damaged after position");
+    }
+
+    @Test
+    void reportsOpenReplicaAsDamagedWhenLastSegmentIsMissing() throws IOException {
+        UnsealedReplica replica = fixture.createReplica();
+        for (int offset = 0; fixture.listSegments().size() < 2; offset += 10_000) {
+            fixture.appendRange(replica, offset, offset + 10_000);
+        }
+        fixture.host.crashProcess();
+        deleteDurably(fixture.listSegments().getLast().getKey());
+
+        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getDamage())
+                .isNotNull();
+    }
+
+    @Test
+    void refusesToFormatDiskThatHasOnlyDedicatedFiles() throws IOException {
+        writeDedicatedFiles();
+        assertThat(fixture.listSegments()).isEmpty();
+
+        assertThatThrownBy(() -> new LogStoreType().formatStore(fixture.simulatedDisk.mountDisk()))
+                .hasMessageContaining("holds replica files");
+    }
+
+    @Test
+    void replaysBurstOfLargeMoveRecords() {
+        fixture.appendRange(fixture.createReplica(), 0, 100);
+        List<Long> addresses = Collections.nCopies(1 << 17, Addresses.createAddress(1000, 0));
+        MoveRecord move = MoveRecord.newBuilder()
+                .addAllOldAddresses(addresses)
+                .addAllNewAddresses(addresses)
+                .build();
+        LogWriter writer = ((LogReplicaStore) fixture.store).getLog().writer();
+
+        fixture.waitFor(CompletableFuture.allOf(Stream.generate(() -> writer.writeRecord(
+                        LogRecord.newBuilder().setSerialNumber(1).setMove(move)))
+                .limit(12)
+                .toArray(CompletableFuture[]::new)));
+
+        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getDamage())
+                .isNull();
+    }
+
+    @Test
+    void keepsSegmentsThatFailedMoveRecordNamesUntilCheckpointPassesIt() {
+        fixture.appendRange(fixture.createReplica(), 0, 100);
+        OpenLog log = ((LogReplicaStore) fixture.store).getLog();
+        log.writer().endSegment();
+        long copyAddress = fixture.waitFor(log.writer().writeBlob(ByteBuffer.allocate(600_000), true));
+        int copySegment = Addresses.getSegment(copyAddress);
+        log.catalog().getSegments().addLiveBytes(copySegment, 600_000);
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+        List<String> changedPaths = new ArrayList<>();
+        fixture.simulatedDisk.failNextSyncs(1);
+        CompletableFuture<Long> commit = log.writer()
+                .writeRecord(LogRecord.newBuilder()
+                        .setSerialNumber(1)
+                        .setMove(MoveRecord.newBuilder().addOldAddresses(1).addNewAddresses(copyAddress)));
+        fixture.waitUntil(commit::isCompletedExceptionally);
+        fixture.simulatedDisk.observeOperations(operation -> changedPaths.add(operation.path()));
+
+        log.catalog().getSegments().addLiveBytes(copySegment, -600_000);
+        fixture.waitFor(writeSealedReplica(1).deleteReplica());
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+
+        assertThat(changedPaths.indexOf(Addresses.getSegmentPath(copySegment)))
+                .isGreaterThan(changedPaths.indexOf(CheckpointFiles.getTemporaryPath(1)));
+    }
+
+    @Test
+    void writesFormatVersionThatEarlierReleasesRefuse() throws IOException {
+        writeDedicatedFiles();
+
+        assertThat(CheckpointFiles.findCopies(fixture.simulatedDisk.mountDisk()))
+                .allMatch(copy -> copy.formatVersion() == 3);
+    }
+
+    /** Leaves a stopped store without segments, and returns the number of frames in each checkpoint file. */
+    private int writeDedicatedFiles() throws IOException {
+        fixture = new StoreFixture(new LogStoreType(CompactionMode.EAGER), 1, null);
+        for (int chunkIndex = 0; chunkIndex < 6; chunkIndex++) {
+            writeSealedReplica(chunkIndex);
+            fixture.scheduler.runFor(MAINTENANCE_TIME);
+        }
+        fixture.simulatedDisk.mountDisk().syncDirectory(Addresses.DIRECTORY);
+        fixture.host.cutPower();
+        return fixture.simulatedDisk.listFileSizes().get(CHECKPOINT_PATHS.getFirst()) / Disk.BLOCK_BYTES;
+    }
+
+    private StoredReplica writeSealedReplica(int chunkIndex) {
+        UnsealedReplica replica = fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(chunkIndex)));
+        fixture.appendRange(replica, 0, REPLICA_BYTES);
+        return fixture.waitFor(replica.sealReplica(0, REPLICA_BYTES));
+    }
+
+    /** Fails every open of the segments that exist now. */
+    private void failSegmentOpens() {
+        List<String> paths =
+                fixture.listSegments().stream().map(Map.Entry::getKey).toList();
+        fixture.simulatedDisk.setOpenFault(path -> paths.contains(path) ? new IOException("Input/output error") : null);
+    }
+
+    private void deleteDurably(String path) throws IOException {
+        fixture.simulatedDisk.mountDisk().deleteFile(path);
+        fixture.simulatedDisk.mountDisk().syncDirectory(Addresses.DIRECTORY);
+    }
+
+    private void verifyInventory(Integer... expectedChunkIndexes) throws IOException {
+        List<StoredReplica> replicas = fixture.restartStore();
+        assertThat(replicas)
+                .extracting(replica -> replica.getChunkId().chunkIndex())
+                .containsExactlyInAnyOrder(expectedChunkIndexes);
+        for (StoredReplica replica : replicas) {
+            assertThat(verifyRange(replica, 0, REPLICA_BYTES)).isEqualTo(REPLICA_BYTES);
+        }
+    }
+}
