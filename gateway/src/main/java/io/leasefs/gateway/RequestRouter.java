@@ -59,6 +59,9 @@ final class RequestRouter implements HttpServer.RequestHandler {
             return;
         }
         String requestPath = exchange.getPath();
+        if (!UPLOAD_METHODS.contains(exchange.getMethod()) || !hasPrefix(requestPath, FILES_PREFIX)) {
+            exchange.getArrival().confirmArrival();
+        }
         if (S3Handler.isSigned(exchange)) {
             s3.handleRequest(exchange);
         } else if (requestPath.equals(READINESS_PATH)) {
@@ -109,7 +112,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             case "DELETE" -> {
                 exchange.requireNoParameters();
                 EditConditions.deletePath(exchange, client, path);
-                exchange.deferResponseToPipeliningUploader();
+                exchange.omitResponseToPipeliningUploader();
                 exchange.sendEmptyResponse(HttpStatus.NO_CONTENT_204);
             }
             default ->

@@ -18,16 +18,21 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.http.MetaData;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.RetainableByteBuffer;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.server.HttpStream;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +73,13 @@ public final class HttpExchange {
     private final Response response;
     private final EndPoint endPoint;
     private final HttpStatistics statistics;
+    private final ArrivalOrder.Arrival arrival;
     private final String peerAddress;
     private boolean isBodyRequested;
     private boolean isBodyComplete;
 
-    HttpExchange(Request request, Response response, HttpStatistics statistics) {
+    HttpExchange(Request request, Response response, HttpStatistics statistics, ArrivalOrder.Arrival arrival) {
+        this.arrival = arrival;
         this.statistics = statistics;
         this.request = request;
         this.response = response;
@@ -85,6 +92,10 @@ public final class HttpExchange {
 
     public String getMethod() {
         return request.getMethod();
+    }
+
+    public ArrivalOrder.Arrival getArrival() {
+        return arrival;
     }
 
     public boolean isHeadRequest() {
@@ -293,19 +304,37 @@ public final class HttpExchange {
         return getHeader("User-Agent").startsWith("Lavf/");
     }
 
-    /** Withholds a successful response from an ffmpeg that pipelines its uploads; see {@link DeferringEndPoint}. */
-    public void deferResponseToPipeliningUploader() {
-        if (isFromFfmpeg() && getHeader("Connection").equals("keep-alive")) {
-            getSocket(endPoint).deferOutput();
+    /**
+     * Discards the response if the request is from ffmpeg with {@code -http_persistent}, which pipelines its uploads,
+     * parses no response, and closes without reading. Any byte that is unread then makes the kernel of its machine reset
+     * the connection, and discard the segments that it has not yet sent. A proxy needs its responses.
+     */
+    public void omitResponseToPipeliningUploader() {
+        HttpFields headers = request.getHeaders();
+        if (isFromFfmpeg()
+                && getHeader("Connection").equals("keep-alive")
+                && headers.contains(HttpHeader.TRANSFER_ENCODING)
+                && !headers.contains(EnumSet.of(HttpHeader.VIA, HttpHeader.FORWARDED, HttpHeader.X_FORWARDED_FOR))) {
+            request.addHttpStreamWrapper(stream -> new HttpStream.Wrapper(stream) {
+                @Override
+                public void send(
+                        MetaData.Request requestHead,
+                        MetaData.Response responseHead,
+                        boolean isLast,
+                        ByteBuffer content,
+                        Callback callback) {
+                    callback.succeeded();
+                }
+            });
         }
     }
 
-    static DeferringEndPoint getSocket(EndPoint endPoint) {
-        return (DeferringEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
+    static SocketChannelEndPoint getSocket(EndPoint endPoint) {
+        return (SocketChannelEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
     }
 
     static void resetConnection(EndPoint endPoint) {
-        try (DeferringEndPoint socket = getSocket(endPoint)) {
+        try (SocketChannelEndPoint socket = getSocket(endPoint)) {
             socket.getChannel().setOption(StandardSocketOptions.SO_LINGER, 0);
         } catch (IOException _) {
             // The socket is already closed.

@@ -6,16 +6,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.protocol.error.LeaseFsException;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.Connection;
-import org.eclipse.jetty.io.ManagedSelector;
-import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Handler;
@@ -57,6 +53,7 @@ public final class HttpServer implements AutoCloseable {
 
     private final Server server = new Server();
     private final HttpStatistics statistics = new HttpStatistics();
+    private final ArrivalOrder arrivalOrder = new ArrivalOrder();
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
@@ -176,25 +173,19 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private ServerConnector createConnector(ConnectionFactory... factories) {
-        return new ServerConnector(server, factories) {
-            @Override
-            protected SocketChannelEndPoint newEndPoint(
-                    SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-                var endPoint = new DeferringEndPoint(channel, selector, key, getScheduler());
-                endPoint.setIdleTimeout(getIdleTimeout());
-                return endPoint;
-            }
-        };
+        var newConnector = new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ -1, factories);
+        newConnector.getSelectorManager().addEventListener(arrivalOrder);
+        return newConnector;
     }
 
     private void serveRequest(Request request, Response response, Callback callback) {
         Connection connection = request.getConnectionMetaData().getConnection();
         idleConnections.removeConnection(connection);
-        DeferringEndPoint socket = HttpExchange.getSocket(connection.getEndPoint());
-        socket.startRequest();
+        ArrivalOrder.Arrival arrival = arrivalOrder.startRequest(
+                HttpExchange.getSocket(connection.getEndPoint()).getChannel());
         try {
-            runExchange(new HttpExchange(request, response, statistics));
-            socket.finishRequest();
+            runExchange(new HttpExchange(request, response, statistics, arrival));
+            arrival.confirmArrival();
             idleConnections.addConnection(connection);
             statistics.recordRequest(response.getStatus(), true);
             callback.succeeded();
@@ -203,7 +194,7 @@ public final class HttpServer implements AutoCloseable {
             statistics.recordRequest(response.getStatus(), false);
             HttpExchange.resetConnection(connection.getEndPoint());
             callback.failed(new Request.Handler.AbortException(error));
-        } catch (RuntimeException error) {
+        } catch (RuntimeException | StackOverflowError error) {
             statistics.recordRequest(HttpStatus.INTERNAL_SERVER_ERROR_500, false);
             // Jetty logs it, and responds with status 500.
             callback.failed(error);

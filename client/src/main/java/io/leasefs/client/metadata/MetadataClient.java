@@ -41,7 +41,7 @@ public final class MetadataClient {
     private final boolean closesIdleSession;
 
     /** Shared with every view, like the channel. */
-    private final Map<Token, CompletableFuture<Session>> sessionsByToken;
+    private final Map<Token, SessionFuture> sessionsByToken;
 
     private final AtomicBoolean isClosing;
 
@@ -153,6 +153,7 @@ public final class MetadataClient {
             isClosing.set(true);
             CompletableFuture<Void> sessionsClosed =
                     CompletableFuture.allOf(List.copyOf(sessionsByToken.values()).stream()
+                            .map(session -> session.result)
                             .filter(CompletableFuture::isDone)
                             .map(session -> closeSession(session.join()))
                             .toArray(CompletableFuture[]::new));
@@ -169,7 +170,7 @@ public final class MetadataClient {
             result.completeExceptionally(Failures.createClientClosed());
             return;
         }
-        getSession().whenComplete((session, error) -> {
+        getSession().addCallback((session, error) -> {
             if (error != null) {
                 result.completeExceptionally(Failures.unwrapError(error));
             } else if (!result.isDone()) {
@@ -236,21 +237,21 @@ public final class MetadataClient {
     }
 
     /** Invariant: {@code sessionsByToken} holds no session that failed to open, expired or was closed. */
-    private CompletableFuture<Session> getSession() {
-        CompletableFuture<Session> currentSession = sessionsByToken.get(token);
+    private SessionFuture getSession() {
+        SessionFuture currentSession = sessionsByToken.get(token);
         if (currentSession != null) {
             return currentSession;
         }
-        var session = new CompletableFuture<Session>();
+        var session = new SessionFuture();
         sessionsByToken.put(token, session);
         var response = new CompletableFuture<MetadataResponse>();
         response.whenComplete((value, error) -> {
             if (error != null) {
                 sessionsByToken.remove(token);
-                session.completeExceptionally(error);
+                session.result.completeExceptionally(error);
                 return;
             }
-            session.complete(new Session(
+            session.result.complete(new Session(
                     loop.getEventLoop(),
                     channel,
                     value.getSession(),

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
@@ -57,9 +58,10 @@ final class SignatureParser {
         List<String> headerNames = Splitter.on(';').splitToList(signedHeaders);
         if (credential.size() != 2
                 || !headerNames.contains("host")
+                || !Ascii.toLowerCase(signedHeaders).equals(signedHeaders)
                 || Set.copyOf(headerNames).size() != headerNames.size()) {
             throw S3Exception.createInvalidArgument(
-                    "the signature needs a credential with a scope, and distinct signed headers that include host");
+                    "the signature needs a credential with a scope, and distinct, lowercase signed headers that include host");
         }
         var canonicalHeaders = new StringBuilder();
         for (String name : headerNames) {

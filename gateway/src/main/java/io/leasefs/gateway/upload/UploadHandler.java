@@ -23,6 +23,7 @@ public final class UploadHandler {
     private final UploadWriter.FlushSchedule flushSchedule;
     private final RequestAdmission admission;
     private final RecentUploads recentUploads = new RecentUploads();
+    private final ManifestOrder manifestOrder = new ManifestOrder();
 
     public UploadHandler(ScheduledExecutorService timer, Duration flushInterval, RequestAdmission admission) {
         this.admission = admission;
@@ -39,7 +40,7 @@ public final class UploadHandler {
         } catch (AlreadyExistsException error) {
             throw EditConditions.explainConflict(exchange, error);
         }
-        exchange.deferResponseToPipeliningUploader();
+        exchange.omitResponseToPipeliningUploader();
         exchange.sendJson(HttpStatus.CREATED_201, json -> {
             json.writeStartObject();
             json.writeStringField("path", path);
@@ -51,6 +52,7 @@ public final class UploadHandler {
     private long storeFile(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
         boolean isLive = exchange.getHeader("Content-Length").isEmpty();
         try (RecentUploads.Entry entry = recentUploads.addUpload(path)) {
+            exchange.getArrival().confirmArrival();
             if (new RequestConditions(exchange).hasEditConditions()) {
                 // The creation succeeds only if the path does not exist, so it needs no precondition.
                 EditConditions.evaluateUpload(exchange, client, path);
@@ -63,6 +65,12 @@ public final class UploadHandler {
     }
 
     private long storeManifest(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+        UploadWriter writer =
+                manifestOrder.createInOrder(path, exchange.getArrival(), () -> createManifest(exchange, client, path));
+        return copyBody(exchange, writer, () -> recentUploads.waitForSegments(path));
+    }
+
+    private UploadWriter createManifest(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
         CreateFile.Builder request = createRequest(path).setPublishOnClose(true).setReplaceManifest(true);
         if (new RequestConditions(exchange).hasEditConditions()) {
             Precondition precondition = EditConditions.evaluateUpload(exchange, client, path);
@@ -72,7 +80,7 @@ public final class UploadHandler {
                 request.setPrecondition(precondition);
             }
         }
-        return copyBody(exchange, createWriter(client, request), () -> recentUploads.waitForSegments(path));
+        return createWriter(client, request);
     }
 
     private static CreateFile.Builder createRequest(String path) {

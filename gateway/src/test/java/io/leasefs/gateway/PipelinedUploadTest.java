@@ -1,0 +1,89 @@
+package io.leasefs.gateway;
+
+import static io.leasefs.testkit.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Uploads as ffmpeg sends them: one after the other, without waiting for a response. */
+class PipelinedUploadTest extends EmbeddedGatewayTestCase {
+    private static final String FFMPEG_HEADERS =
+            "User-Agent: Lavf/59.27.100\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n";
+
+    @Test
+    void sendsNoByteToPersistentUploader() throws Exception {
+        int segmentCount = 30;
+        try (RawConnection connection = gateway.openConnection()) {
+            for (int index = 0; index < segmentCount; index++) {
+                connection.writeText(formatUpload("/persistent/" + index, FFMPEG_HEADERS, "segment " + index));
+            }
+            connection.writeText("GET /files/persistent/0 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+                    + gateway.token + "\r\n\r\n");
+
+            assertThat(connection.readStatus())
+                    .as("the status of the first response")
+                    .isEqualTo(200);
+        }
+        for (int index = 0; index < segmentCount; index++) {
+            assertThat(gateway.readFile("/persistent/" + index)).asString(UTF_8).isEqualTo("segment " + index);
+        }
+    }
+
+    @Test
+    void respondsToProxyOfPersistentUploader() throws Exception {
+        try (RawConnection connection = gateway.openConnection()) {
+            connection.writeText(formatUpload("/proxied", FFMPEG_HEADERS + "X-Forwarded-For: 127.0.0.1\r\n", "a"));
+
+            assertThat(connection.readStatus()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void keepsManifestOfLaterConnectionWhoseHandlerStartsFirst() throws Exception {
+        // The order is kept for 2 s, so an attempt that a busy machine delays for longer is repeated.
+        waitUntil("an attempt takes less than 2 s", () -> {
+            long startNanos = System.nanoTime();
+            try (RawConnection first = gateway.openConnection();
+                    RawConnection second = gateway.openConnection()) {
+                second.writeText(formatUpload("/ordered.m3u8", "Transfer-Encoding: chunked\r\n", "v2"));
+                gateway.client.createDirectory("/delay", true);
+                first.writeText(formatUpload("/ordered.m3u8", "Transfer-Encoding: chunked\r\n", "v1"));
+
+                assertThat(first.readStatus()).isEqualTo(201);
+                assertThat(second.readStatus()).isEqualTo(201);
+            }
+            return System.nanoTime() - startNanos < Duration.ofSeconds(2).toNanos();
+        });
+
+        assertThat(gateway.readFile("/ordered.m3u8")).asString(UTF_8).isEqualTo("v2");
+    }
+
+    @Test
+    void keepsManifestOfLaterRequestOnConnectionThatWasOpenedInAdvance() throws Exception {
+        try (RawConnection earlyConnection = gateway.openConnection()) {
+            assertThat(gateway.putFile("/pooled.m3u8", "v1".getBytes(UTF_8)).statusCode())
+                    .isEqualTo(201);
+            earlyConnection.writeText(formatUpload("/pooled.m3u8", "Transfer-Encoding: chunked\r\n", "v2"));
+
+            assertThat(earlyConnection.readStatus()).isEqualTo(201);
+        }
+        assertThat(gateway.readFile("/pooled.m3u8")).asString(UTF_8).isEqualTo("v2");
+    }
+
+    @Test
+    void refusesSignedHeadersThatRepeatOneHeaderInOtherLetterCases() throws Exception {
+        try (RawConnection connection = gateway.openConnection()) {
+            connection.writeText("GET /a/b HTTP/1.1\r\nHost: localhost\r\nAuthorization: AWS4-HMAC-SHA256"
+                    + " Credential=a/b, SignedHeaders=host;Host;hOst, Signature=c\r\n\r\n");
+
+            assertThat(connection.readStatus()).isEqualTo(400);
+        }
+    }
+
+    private static String formatUpload(String path, String headers, String body) {
+        return "PUT /files%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n%x\r\n%s\r\n0\r\n\r\n"
+                .formatted(path, gateway.token, headers, body.length(), body);
+    }
+}
