@@ -210,10 +210,10 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                             : Responses.wrapFailure(LeaseFsException.createFailure(
                                     ErrorCode.UNAUTHENTICATED, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.hasGetStatus()) {
-            callback.accept(MetadataResponse.newBuilder()
+            callback.accept(Responses.computeResponse(() -> MetadataResponse.newBuilder()
                     .setClusterStatus(
                             request.getIsServerStatusOnly() ? describeServer().build() : describeCluster())
-                    .build());
+                    .build()));
         } else if (request.getAdmin().hasForgetGatewayName()) {
             nodeRegistry.forgetNode(request.getAdmin().getForgetGatewayName());
             callback.accept(Responses.SUCCESS);

@@ -1,7 +1,10 @@
 package io.leasefs.protocol;
 
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.runtime.Protocol.Plane;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.PipelineRequest;
@@ -11,6 +14,7 @@ import io.leasefs.protocol.wire.ReadResponse;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The four wire protocols, and the limits on which both ends of each agree. */
 public final class Protocols {
@@ -31,6 +35,9 @@ public final class Protocols {
 
     /** The largest serialized message, without its payload. */
     public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+    /** This limit exceeds the largest valid request: an allocation with every open chunk and thousands of suspects. */
+    private static final int MAX_METADATA_REQUEST_BYTES = 64 << 10;
 
     /** The largest payload of one message. */
     public static final int MAX_MESSAGE_PAYLOAD_BYTES = 2 << 20;
@@ -59,4 +66,15 @@ public final class Protocols {
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
     private Protocols() {}
+
+    /** Returns the refusal of a request that exceeds {@link #MAX_METADATA_REQUEST_BYTES}, or null. */
+    public static @Nullable Failure findSizeFailure(MetadataRequest request) {
+        return request.getSerializedSize() <= MAX_METADATA_REQUEST_BYTES
+                ? null
+                : LeaseFsException.createFailure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the request has %d bytes, and the limit is %d",
+                        request.getSerializedSize(),
+                        MAX_METADATA_REQUEST_BYTES);
+    }
 }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.ExtendedRequests;
 import io.leasefs.protocol.Memberships;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -11,6 +12,7 @@ import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
@@ -93,6 +95,12 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
         if (calls.size() >= MAX_CALL_COUNT) {
             call.fail(createOverload(calls.size()));
+            return;
+        }
+        // A message that the transport refuses would fail the shared connection at each attempt.
+        Failure sizeFailure = Protocols.findSizeFailure(call.request.build());
+        if (sizeFailure != null) {
+            call.fail(LeaseFsException.fromFailure(sizeFailure));
             return;
         }
         call.startNanos = clock.getNanos();

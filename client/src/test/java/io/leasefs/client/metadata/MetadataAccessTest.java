@@ -10,12 +10,14 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -67,6 +69,30 @@ class MetadataAccessTest extends SimulatedClientFixture {
         loseNextEditReply(hasFailover);
         cluster.waitForResult(client.deletePath("/renamed", false));
         assertFailure(client.getStatus("/renamed"), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void editsThatWaitForTheSessionKeepTheirOrder() throws IOException {
+        List<CompletableFuture<Void>> edits = Stream.of("/a", "/a/b", "/a/b/c")
+                .map(path -> client.createDirectory(path, false))
+                .toList();
+
+        for (CompletableFuture<Void> edit : edits) {
+            cluster.waitForResult(edit);
+        }
+        assertThat(readerClient.getStatus("/a/b/c").isDirectory()).isTrue();
+    }
+
+    @Test
+    void oversizedRequestFailsAlone() throws IOException {
+        CompletableFuture<?> oversizedCall = client.runAdminCommand(AdminRequest.newBuilder()
+                .setRemoveServerName("x".repeat(Protocols.MAX_MESSAGE_BYTES))
+                .build());
+        CompletableFuture<?> otherCall = client.getStatus("/");
+
+        cluster.waitUntil(() -> oversizedCall.isDone() && otherCall.isDone(), Duration.ofSeconds(1));
+        assertFailure(oversizedCall, ErrorCode.INVALID_ARGUMENT);
+        assertThat(otherCall).isCompleted();
     }
 
     @Test

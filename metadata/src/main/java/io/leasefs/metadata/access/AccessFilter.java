@@ -99,8 +99,8 @@ public final class AccessFilter {
                     : authorizer.authenticateRequest(stateSupplier.get(), request);
             connection.markAuthenticated();
             Authorizer.authorizeRequest(stateSupplier.get(), token, request);
-        } catch (LeaseFsException error) {
-            return error.getFailure();
+        } catch (LeaseFsException | RuntimeException error) {
+            return Responses.convertToFailure(error);
         }
         if (request.hasListChunks() || request.hasAllocate()) {
             // The grant's log position is read before the request is served: a revocation that is applied before the
@@ -129,7 +129,7 @@ public final class AccessFilter {
 
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {
         MetadataState state = stateSupplier.get();
-        try {
+        return Responses.computeResponse(() -> {
             Authorizer.checkPermission(token, Permission.READ);
             MetadataResponse.Builder response = MetadataResponse.newBuilder();
             return request.hasCreateReadLink()
@@ -137,21 +137,17 @@ public final class AccessFilter {
                             .build()
                     : response.setS3Credentials(delegations.createS3Credentials(state, token))
                             .build();
-        } catch (LeaseFsException error) {
-            return Responses.wrapFailure(error.getFailure());
-        }
+        });
     }
 
     private MetadataResponse redeemSignature(Connection<?> connection, MetadataRequest request) {
-        try {
+        return Responses.computeResponse(() -> {
             RedeemedAccess access = request.hasRedeemReadLink()
                     ? delegations.redeemLink(stateSupplier.get(), request.getRedeemReadLink())
                     : delegations.redeemS3Signature(stateSupplier.get(), request.getRedeemS3Signature());
             connection.markAuthenticated();
             return MetadataResponse.newBuilder().setRedeemedAccess(access).build();
-        } catch (LeaseFsException error) {
-            return Responses.wrapFailure(error.getFailure());
-        }
+        });
     }
 
     private MetadataResponse addGrant(MetadataRequest request, MetadataResponse response, LogPosition position) {

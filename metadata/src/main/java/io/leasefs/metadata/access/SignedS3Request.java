@@ -104,7 +104,7 @@ record SignedS3Request(FilePath path, boolean isObject, long expiryMillis) {
                         S3Names.decodeComponent(query.getOrDefault("prefix", "")));
             }
             return new SignedS3Request(parsePath(path), isObject, timeMillis + 1000 * validitySeconds);
-        } catch (IllegalArgumentException | DateTimeParseException error) {
+        } catch (IllegalArgumentException | DateTimeParseException | ArithmeticException error) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "the signed request is malformed: %s", error.getMessage());
         }

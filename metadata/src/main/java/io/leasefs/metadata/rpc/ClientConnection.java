@@ -29,9 +29,6 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
      */
     private static final int MAX_RUNNING_PAGE_CALLS = 64;
 
-    /** This limit exceeds the largest valid request: an allocation with every open chunk and thousands of suspects. */
-    private static final int MAX_REQUEST_BYTES = 64 << 10;
-
     private final Connection<MetadataResponse> connection;
     private final EditLog editLog;
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
@@ -65,14 +62,9 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         MetadataRequest request = ExtendedRequests.unwrapRequest(message);
         long callId = request.getCallId();
         pendingCallCount++;
-        if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
-            sendResponse(
-                    callId,
-                    Responses.wrapFailure(LeaseFsException.createFailure(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "the request has %d bytes, and the limit is %d",
-                            request.getSerializedSize(),
-                            MAX_REQUEST_BYTES)));
+        Failure sizeFailure = Protocols.findSizeFailure(request);
+        if (sizeFailure != null) {
+            sendResponse(callId, Responses.wrapFailure(sizeFailure));
         } else if (request.hasList() || request.hasListChunks() || request.hasListTrash() || request.hasGetStatus()) {
             queuedPageCalls.add(request);
             startPageCalls();
@@ -136,9 +128,24 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             announcedMembership = membership;
             message.setMembership(membership);
         }
-        connection.send(message.build());
+        connection.send(limitSize(message.build()));
         pendingCallCount--;
         updateReadState();
+    }
+
+    /** An oversized message would fail the connection, with all of its calls, and the client would repeat the call. */
+    private static MetadataResponse limitSize(MetadataResponse message) {
+        if (message.getSerializedSize() <= Protocols.MAX_MESSAGE_BYTES) {
+            return message;
+        }
+        MetadataResponse.Builder failure = MetadataResponse.newBuilder()
+                .setCallId(message.getCallId())
+                .setFailure(LeaseFsException.createFailure(
+                        ErrorCode.IO_ERROR,
+                        "the response has %d bytes, and the limit is %d",
+                        message.getSerializedSize(),
+                        Protocols.MAX_MESSAGE_BYTES));
+        return (message.hasMembership() ? failure.setMembership(message.getMembership()) : failure).build();
     }
 
     private void updateReadState() {

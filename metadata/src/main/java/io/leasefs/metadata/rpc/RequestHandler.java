@@ -92,10 +92,11 @@ final class RequestHandler {
                         caller,
                         response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
             case ALLOCATE -> allocatePipeline(request.getAllocate(), caller);
-            case REPORT_BAD_REPLICA -> {
-                storage.getLeader().verifyReplica(request.getReportBadReplica());
-                callback.accept(Responses.SUCCESS);
-            }
+            case REPORT_BAD_REPLICA ->
+                callback.accept(runRead(response -> {
+                    storage.getLeader().verifyReplica(request.getReportBadReplica());
+                    return response;
+                }));
             case ADMIN ->
                 runAfterBarrier(
                         caller, () -> storage.getLeader().getAdminCommands().runCommand(request.getAdmin(), callback));
@@ -153,14 +154,12 @@ final class RequestHandler {
             state.getFileEditor().getLeasedFile(request.getLease());
             return response.setPipeline(choosePipeline(request));
         };
-        try {
-            caller.callback()
-                    .accept(allocation
-                            .fillResponse(MetadataResponse.newBuilder())
-                            .build());
-        } catch (LeaseFsException _) {
+        MetadataResponse response = runRead(allocation);
+        if (response.hasFailure()) {
             // A refusal can end the stream, so it must not rest on a stale state.
             answerRead(caller, allocation);
+        } else {
+            caller.callback().accept(response);
         }
     }
 
@@ -180,10 +179,12 @@ final class RequestHandler {
     }
 
     private void proposeClientEdit(EditRequest request, Consumer<MetadataResponse> callback) {
-        try {
+        MetadataResponse validation = Responses.computeResponse(() -> {
             EditValidator.validateEdit(request);
-        } catch (LeaseFsException error) {
-            callback.accept(Responses.wrapFailure(error.getFailure()));
+            return Responses.SUCCESS;
+        });
+        if (validation.hasFailure()) {
+            callback.accept(validation);
             return;
         }
         sessionMonitor.renewSession(request.getSessionId());
@@ -206,15 +207,12 @@ final class RequestHandler {
     }
 
     private void answerRead(Caller caller, Read read) {
-        runAfterBarrier(caller, () -> {
-            MetadataResponse response;
-            try {
-                response = read.fillResponse(MetadataResponse.newBuilder()).build();
-            } catch (LeaseFsException error) {
-                response = Responses.wrapFailure(error.getFailure());
-            }
-            caller.callback().accept(response);
-        });
+        runAfterBarrier(caller, () -> caller.callback().accept(runRead(read)));
+    }
+
+    private static MetadataResponse runRead(Read read) {
+        return Responses.computeResponse(
+                () -> read.fillResponse(MetadataResponse.newBuilder()).build());
     }
 
     /** The response to an edit may arrive after the term has ended. */

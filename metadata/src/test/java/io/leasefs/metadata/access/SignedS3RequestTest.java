@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.wire.S3Signature;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SignedS3RequestTest {
@@ -31,6 +33,19 @@ class SignedS3RequestTest {
         assertThatThrownBy(() -> parseRequest("GET", "/cameras/%zz", "")).hasMessageContaining("malformed");
         assertThatThrownBy(() -> SignedS3Request.parseSignature(createSignature("GET", "/", ""), NOW_MILLIS - 901_000))
                 .isInstanceOf(PermissionDeniedException.class);
+    }
+
+    @Test
+    void refusesExtremeTimesAndValidities() {
+        for (String year : List.of("+999999999", "-999999999", "+292278994", "0000", "99999")) {
+            for (long validity : List.of(Long.MIN_VALUE, 0L, Long.MAX_VALUE)) {
+                S3Signature signature = createSignature("GET", "/a/b", "X-Amz-Expires=" + validity).toBuilder()
+                        .setRequestTime(year + "0101T000000Z")
+                        .build();
+                assertThatThrownBy(() -> SignedS3Request.parseSignature(signature, NOW_MILLIS))
+                        .isInstanceOf(LeaseFsException.class);
+            }
+        }
     }
 
     private static SignedS3Request parseRequest(String method, String path, String query) throws IOException {
