@@ -4,12 +4,14 @@ import static io.leasefs.client.BlockingCalls.waitForResult;
 
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.DeclareUploadLength;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.Precondition;
 import io.leasefs.protocol.wire.ResumeUpload;
+import io.leasefs.protocol.wire.UploadId;
 import io.leasefs.protocol.wire.UploadStatus;
 import java.io.IOException;
 
@@ -34,6 +36,13 @@ public final class UploadClient {
     public LeaseFsOutputStream resumeUpload(ResumeUpload request) throws IOException {
         return openWriter(
                 request.getUpload().getPath(), EditRequest.newBuilder().setResumeUpload(request));
+    }
+
+    /** Records the final length of an upload that this client is writing, unless it is known. */
+    public void declareLength(UploadId upload, long uploadLength) throws IOException {
+        applyEdit(EditRequest.newBuilder()
+                .setDeclareUploadLength(
+                        DeclareUploadLength.newBuilder().setUpload(upload).setUploadLength(uploadLength)));
     }
 
     /** Moves a file to the trash or removes an empty directory, if it satisfies {@code precondition}. */

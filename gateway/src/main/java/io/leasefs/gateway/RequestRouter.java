@@ -100,6 +100,16 @@ final class RequestRouter implements HttpServer.RequestHandler {
         }
     }
 
+    /** tus-js-client retries a HEAD only after status 423. After a server error it discards the upload's URL. */
+    @Override
+    public HttpStatusException translateError(HttpExchange exchange, HttpStatusException error) {
+        return exchange.isHeadRequest()
+                        && !exchange.getHeader("Tus-Resumable").isEmpty()
+                        && HttpStatus.isServerError(error.getStatus())
+                ? new HttpStatusException(HttpStatus.LOCKED_423, "the upload is not available now")
+                : error;
+    }
+
     private void handleFileRequest(HttpExchange exchange, String requestPath) throws IOException {
         LeaseFsClient client = sharedClient.withToken(exchange.getToken());
         if (!hasPrefix(requestPath, FILES_PREFIX)) {

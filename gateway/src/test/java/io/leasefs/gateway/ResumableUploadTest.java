@@ -52,6 +52,29 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(409);
     }
 
+    @Test
+    void declaringTheLengthUnderHoldKeepsTheUploadOpen() throws Exception {
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        gateway.client.placeHold(path, "evidence");
+
+        assertThat(getOffset(tus.sendPatch(first, location, 0, TEXT, "Upload-Length: " + 2 * TEXT.length)))
+                .isEqualTo(TEXT.length);
+        assertThat(getOffset(tus.sendPatch(first, location, TEXT.length, TEXT, "")))
+                .isEqualTo(2 * TEXT.length);
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(Bytes.concat(TEXT, TEXT));
+    }
+
+    @Test
+    void headGetsRetryableStatusAtTheRequestLimit() throws Exception {
+        try (AutoCloseable _ = gateway.overrideSettings("max.requests=1");
+                RawConnection _ = gateway.startUpload(path.replace(" ", "-"))) {
+            gateway.waitForLength(path.replace(" ", "-"), 0);
+
+            assertThat(tus.sendHead(first, tus.getCreationTarget()).statusCode())
+                    .isEqualTo(423);
+        }
+    }
+
     /** The gateway holds a short partial fragment in memory, and has already written a long one. */
     @ParameterizedTest
     @ValueSource(ints = {1000, 200_000})

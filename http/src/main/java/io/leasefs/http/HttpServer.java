@@ -49,6 +49,11 @@ public final class HttpServer implements AutoCloseable {
 
         /** Is called before the response to any failed request, also one that the server refuses by itself. */
         default void recordFailure(HttpExchange exchange, IOException error) {}
+
+        /** Returns the response to such a request. */
+        default HttpStatusException translateError(HttpExchange exchange, HttpStatusException error) {
+            return error;
+        }
     }
 
     private final Server server = new Server();
@@ -206,11 +211,12 @@ public final class HttpServer implements AutoCloseable {
             runHandler(exchange);
         } catch (IOException error) {
             handler.recordFailure(exchange, error);
-            switch (error) {
-                case HttpStatusException refusal -> exchange.sendError(refusal);
-                case LeaseFsException failure -> exchange.sendError(HttpStatusException.fromClusterError(failure));
+            HttpStatusException response = switch (error) {
+                case HttpStatusException refusal -> refusal;
+                case LeaseFsException failure -> HttpStatusException.fromClusterError(failure);
                 default -> throw error;
-            }
+            };
+            exchange.sendError(handler.translateError(exchange, response));
         }
     }
 

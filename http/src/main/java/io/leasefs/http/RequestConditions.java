@@ -37,8 +37,8 @@ public record RequestConditions(HttpExchange exchange) {
         }
     }
 
-    /** Sets the validators of a GET or HEAD response. Returns true after sending status 304, and throws for 412. */
-    public boolean trySendNotModified(Validators current) throws IOException {
+    /** Sets the validators of a GET or HEAD response, and throws for status 412. */
+    public void setValidators(Validators current) throws HttpStatusException {
         checkUnchanged(current);
         if (!current.entityTag().isEmpty()) {
             exchange.setHeader("ETag", current.entityTag());
@@ -47,6 +47,11 @@ public record RequestConditions(HttpExchange exchange) {
         if (modificationTime != null && current.hasStrongDate()) {
             exchange.setHeader("Last-Modified", DateGenerator.formatDate(modificationTime));
         }
+    }
+
+    /** Like {@link #setValidators}, and returns true after sending status 304. */
+    public boolean trySendNotModified(Validators current) throws IOException {
+        setValidators(current);
         boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
                 ? current.hasStrongDate() && compareModificationTime(current, "If-Modified-Since", 1) <= 0
                 : hasExcludedEntityTag(current);

@@ -137,7 +137,14 @@ final class NamespaceModel {
                 }
                 yield paths.restorePath(request.getRestore().getPath());
             }
-            case FEED, FENCE_UPLOAD, RESUME_UPLOAD, EMPTY_TRASH, SET_RETENTION, SET_HOLD, SET_MODIFICATION_TIME ->
+            case FEED,
+                    FENCE_UPLOAD,
+                    RESUME_UPLOAD,
+                    DECLARE_UPLOAD_LENGTH,
+                    EMPTY_TRASH,
+                    SET_RETENTION,
+                    SET_HOLD,
+                    SET_MODIFICATION_TIME ->
                 throw new IllegalArgumentException("no actor sends " + request.getOperationCase());
             case CREATE -> createFile(request, grant);
             case APPEND_PATH -> appendFile(request, grant);

@@ -36,14 +36,18 @@ final class FollowSender {
             throw RangeSender.createRangeError(exchange, fileLength);
         }
         Validators validators = selectValidators(exchange, input, fileLength);
-        if (new RequestConditions(exchange).trySendNotModified(validators)) {
+        var conditions = new RequestConditions(exchange);
+        if (input.isFileOpen()) {
+            // A cached response ended when the file closed, and the file has been reopened since.
+            conditions.setValidators(validators);
+        } else if (conditions.trySendNotModified(validators)) {
             return;
         }
         long visibleLength = fileLength - offset;
         String rangeHeader = RangeSender.getSingleRange(exchange, validators);
         // ffmpeg and browsers start with "bytes=0-", and would treat the content as seekable after a 206.
         if (rangeHeader.isEmpty() || rangeHeader.equals("bytes=0-")) {
-            if (isTransportStream(contentType, input)) {
+            if (isTransportStream(exchange, contentType, input)) {
                 exchange.setHeader("Accept-Ranges", "bytes");
             }
             input.seek(offset);
@@ -76,8 +80,18 @@ final class FollowSender {
             LeaseFsInputStream input,
             HttpExchange.BodySource source)
             throws IOException {
+        Future<?> peerCheck = startFollowing(exchange, input);
+        try {
+            exchange.sendLiveStream(status, contentType, maxBytes, source);
+        } finally {
+            peerCheck.cancel(false);
+        }
+    }
+
+    /** Makes reads of {@code input} wait for data, and closes it if the peer disconnects before the result is cancelled. */
+    private Future<?> startFollowing(HttpExchange exchange, LeaseFsInputStream input) {
         input.setFollowing(true);
-        Future<?> peerCheck = timer.scheduleWithFixedDelay(
+        return timer.scheduleWithFixedDelay(
                 () -> {
                     if (exchange.hasPeerClosed()) {
                         input.close();
@@ -86,11 +100,6 @@ final class FollowSender {
                 PEER_CHECK_INTERVAL_SECONDS,
                 PEER_CHECK_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
-        try {
-            exchange.sendLiveStream(status, contentType, maxBytes, source);
-        } finally {
-            peerCheck.cancel(false);
-        }
     }
 
     /**
@@ -114,13 +123,23 @@ final class FollowSender {
 
     /**
      * ffmpeg resumes at its offset only if ranges are advertised. Its MP4 demuxer then reads to the end of the file before
-     * the first frame, so they are advertised only for MPEG-TS.
+     * the first frame, so they are advertised only for MPEG-TS. The response to ffmpeg therefore waits for the first byte of
+     * a file of unknown type.
      */
-    private static boolean isTransportStream(String contentType, LeaseFsInputStream input) throws IOException {
-        var firstByte = new byte[1];
-        return contentType.equals(ContentTypes.TRANSPORT_STREAM)
-                || (contentType.equals(ContentTypes.UNKNOWN)
-                        && input.read(0, firstByte, 0, 1) == 1
-                        && firstByte[0] == TRANSPORT_STREAM_SYNC_BYTE);
+    private boolean isTransportStream(HttpExchange exchange, String contentType, LeaseFsInputStream input)
+            throws IOException {
+        if (!contentType.equals(ContentTypes.UNKNOWN)) {
+            return contentType.equals(ContentTypes.TRANSPORT_STREAM);
+        }
+        if (!exchange.isFromFfmpeg() || exchange.isHeadRequest()) {
+            var firstByte = new byte[1];
+            return input.read(0, firstByte, 0, 1) == 1 && firstByte[0] == TRANSPORT_STREAM_SYNC_BYTE;
+        }
+        Future<?> peerCheck = startFollowing(exchange, input);
+        try {
+            return input.read() == TRANSPORT_STREAM_SYNC_BYTE;
+        } finally {
+            peerCheck.cancel(false);
+        }
     }
 }

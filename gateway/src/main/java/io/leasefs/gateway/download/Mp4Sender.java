@@ -86,7 +86,7 @@ final class Mp4Sender {
                 .orElseThrow(
                         () -> new HttpStatusException(
                                 HttpStatus.BAD_REQUEST_400,
-                                "query parameter \"start\" requires a fragmented MP4 with default_base_moof and a flushed header"));
+                                "query parameter \"start\" requires a fragmented MP4 with empty_moov, default_base_moof and a flushed header"));
         if (!new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
             var content = new SplicedFile(
                     input, index.getHeaderLength(), ByteBuffer.allocate(0), index.findOffset(startSeconds), 0);

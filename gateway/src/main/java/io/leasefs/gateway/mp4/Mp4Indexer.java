@@ -2,15 +2,22 @@ package io.leasefs.gateway.mp4;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Indexes fragmented MP4 files. Visible bytes never change, so a cached index only needs extending. Thread-safe. */
 public final class Mp4Indexer {
     /** This many fragments occupy about 80 MB, and cover 140 hours of one-second fragments with video and audio. */
     private static final int MAX_CACHED_FRAGMENT_COUNT = 500_000;
+
+    /** A scan holds about 4 MiB. */
+    private static final int MAX_SCAN_COUNT = 32;
 
     /** Thread-safe positional reads. */
     public interface FileReader {
@@ -24,8 +31,30 @@ public final class Mp4Indexer {
             .weigher((Long _, Mp4Index index) -> 10 + index.getFragments().size())
             .build();
 
+    /** Requests for one file take turns, so that all but the first find its index in the cache. */
+    private final LoadingCache<Long, ReentrantLock> locksByFileId =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new ReentrantLock()));
+
+    private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT, /* fair= */ true);
+
     /** Returns the index of the first {@code length} bytes, or nothing if they are not a fragmented MP4 with relative offsets. */
     public Optional<Mp4Index> findIndex(long fileId, long length, FileReader file) throws IOException {
+        Mp4Index cachedIndex = indexesByFileId.getIfPresent(fileId);
+        if (cachedIndex != null && cachedIndex.getHeaderLength() <= length && cachedIndex.getEndOffset() >= length) {
+            return Optional.of(cachedIndex.truncateTo(length));
+        }
+        ReentrantLock lock = locksByFileId.getUnchecked(fileId);
+        lock.lock();
+        scanPermits.acquireUninterruptibly();
+        try {
+            return scanFile(fileId, length, file);
+        } finally {
+            scanPermits.release();
+            lock.unlock();
+        }
+    }
+
+    private Optional<Mp4Index> scanFile(long fileId, long length, FileReader file) throws IOException {
         var scanner = new FragmentScanner(file, length);
         try {
             Mp4Index index = indexesByFileId.getIfPresent(fileId);
@@ -34,12 +63,7 @@ public final class Mp4Indexer {
             }
             if (index.getEndOffset() < length) {
                 index = scanner.extendIndex(index);
-                indexesByFileId
-                        .asMap()
-                        .merge(
-                                fileId,
-                                index,
-                                (first, second) -> first.getEndOffset() > second.getEndOffset() ? first : second);
+                indexesByFileId.put(fileId, index);
             }
             return Optional.of(index.truncateTo(length));
         } catch (UnindexableException _) {

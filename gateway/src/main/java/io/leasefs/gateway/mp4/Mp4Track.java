@@ -6,6 +6,7 @@ import static io.leasefs.gateway.mp4.Mp4Boxes.getUnsignedInt;
 import static io.leasefs.gateway.mp4.Mp4Boxes.hasLongFields;
 import static io.leasefs.gateway.mp4.Mp4Boxes.listChildren;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
         var tracks = new ArrayList<Mp4Track>();
         int videoTrackCount = 0;
         for (ByteBuffer trak : traks) {
+            checkNoSamples(getChild(trak, "mdia"));
             boolean isVideo = getUnsignedInt(getChild(getChild(trak, "mdia"), "hdlr"), 8) == VIDEO_HANDLER;
             tracks.add(isVideo ? videoTrackCount++ : tracks.size(), parseTrack(trak, getChild(moov, "mvex")));
         }
@@ -52,6 +54,19 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
             throw new UnindexableException("two tracks have the same id");
         }
         return tracks;
+    }
+
+    /** The moov box gives absolute offsets for its own samples, which an inserted or omitted box would shift. */
+    private static void checkNoSamples(ByteBuffer mdia) throws UnindexableException {
+        for (ByteBuffer minf : listChildren(mdia, "minf")) {
+            for (ByteBuffer stbl : listChildren(minf, "stbl")) {
+                for (ByteBuffer offsets : Iterables.concat(listChildren(stbl, "stco"), listChildren(stbl, "co64"))) {
+                    if (getUnsignedInt(offsets, 4) > 0) {
+                        throw new UnindexableException("the moov box lists samples");
+                    }
+                }
+            }
+        }
     }
 
     private static Mp4Track parseTrack(ByteBuffer trak, ByteBuffer mvex) throws UnindexableException {

@@ -138,6 +138,7 @@ public final class S3Handler {
             boolean isKnownBucket =
                     exchange.isHeadRequest() && access.getBucketNamesList().contains(bucket);
             if (bucket.isEmpty()
+                    || access.getIsBucketMissing()
                     || (listsBucketDirectory
                             && !isKnownBucket
                             && !client.listDirectoryPage("/" + bucket, "", 1, false)

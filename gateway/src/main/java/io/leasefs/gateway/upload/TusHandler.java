@@ -90,7 +90,7 @@ public final class TusHandler {
         if (status.getState() == UploadStatus.State.SUSPENDED
                 && status.hasUploadLength()
                 && status.getOffset() == status.getUploadLength()) {
-            sessions.resumeSession(key, status, OptionalLong.empty()).writer().completeFile();
+            sessions.resumeSession(key, status).writer().completeFile();
         }
         HttpExchange exchange = request.exchange();
         if (status.hasUploadLength()) {
@@ -125,7 +125,7 @@ public final class TusHandler {
                 acknowledgeOffset(exchange, offset);
                 return;
             }
-            session = sessions.resumeSession(key, status, OptionalLong.empty());
+            session = sessions.resumeSession(key, status);
         }
         long durableLength;
         try {
@@ -153,10 +153,9 @@ public final class TusHandler {
         }
         long offset = writer.flushReceivedBytes();
         if (declaredLength.isPresent() && session.uploadLength().isEmpty()) {
-            // Every gateway must be able to learn the declared length, and the leader records it only when an upload is
-            // resumed.
-            writer.abortFile();
-            sessions.keepSession(key, sessions.resumeSession(key, sessions.fenceUpload(key), declaredLength));
+            // Every gateway must be able to learn the declared length.
+            sessions.declareLength(key, maxLength);
+            sessions.keepSession(key, new TusSession(writer, declaredLength));
         } else {
             sessions.keepSession(key, session);
         }

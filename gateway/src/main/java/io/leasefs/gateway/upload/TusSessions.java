@@ -117,12 +117,16 @@ final class TusSessions {
         return status;
     }
 
-    /** Resumes an upload that has the suspended {@code status}. {@code newLength} applies unless its length is known. */
-    TusSession resumeSession(Key key, UploadStatus status, OptionalLong newLength) throws IOException {
-        OptionalLong uploadLength = status.hasUploadLength() ? OptionalLong.of(status.getUploadLength()) : newLength;
+    void declareLength(Key key, long uploadLength) throws IOException {
+        sharedClient.withToken(key.token()).getUploadClient().declareLength(key.id(), uploadLength);
+    }
+
+    /** Resumes an upload that has the suspended {@code status}. */
+    TusSession resumeSession(Key key, UploadStatus status) throws IOException {
+        OptionalLong uploadLength =
+                status.hasUploadLength() ? OptionalLong.of(status.getUploadLength()) : OptionalLong.empty();
         ResumeUpload.Builder request =
                 ResumeUpload.newBuilder().setUpload(key.id()).setOffset(status.getOffset());
-        uploadLength.ifPresent(request::setUploadLength);
         LeaseFsOutputStream output =
                 sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build());
         return new TusSession(

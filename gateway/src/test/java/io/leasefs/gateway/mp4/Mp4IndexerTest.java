@@ -1,15 +1,23 @@
 package io.leasefs.gateway.mp4;
 
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.leasefs.testkit.Clips;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class Mp4IndexerTest {
@@ -83,6 +91,44 @@ class Mp4IndexerTest {
                 });
             }
         }
+    }
+
+    @Test
+    void concurrentRequestsShareOneScan() throws Exception {
+        byte[] file = createFile(5, new byte[20]);
+        var indexer = new Mp4Indexer();
+        var headerReadCount = new AtomicInteger();
+        var readPermission = new CompletableFuture<Boolean>();
+        Callable<Optional<Mp4Index>> request = () -> indexer.findIndex(1, file.length, (offset, target) -> {
+            if (offset == 0) {
+                headerReadCount.incrementAndGet();
+            }
+            readPermission.join();
+            target.put(file, (int) offset, target.remaining());
+        });
+        var results = Stream.generate(() -> new FutureTask<>(request)).limit(20).toList();
+        List<Thread> threads = results.stream().map(Thread::startVirtualThread).toList();
+        waitUntil(
+                "every request waits",
+                () -> threads.stream().allMatch(thread -> thread.getState() == Thread.State.WAITING));
+        int concurrentScanCount = headerReadCount.get();
+        readPermission.complete(true);
+
+        assertThat(concurrentScanCount).isLessThanOrEqualTo(1);
+        for (FutureTask<Optional<Mp4Index>> result : results) {
+            assertThat(result.get().orElseThrow().getFragments()).hasSize(5);
+        }
+    }
+
+    @Test
+    void refusesFileWhoseMovieBoxListsSamples() throws Exception {
+        String options = Clips.H264_AND_AAC + " -f mp4 -movflags frag_keyframe+default_base_moof";
+        byte[] clip = Clips.encodeClip(3, options);
+        byte[] clipWithEmptyMovie = Clips.encodeClip(3, options + "+empty_moov");
+
+        assertThat(findIndex(new Mp4Indexer(), clip, clip.length)).isEmpty();
+        assertThat(findIndex(new Mp4Indexer(), clipWithEmptyMovie, clipWithEmptyMovie.length))
+                .isPresent();
     }
 
     private static Optional<Mp4Index> findIndex(Mp4Indexer indexer, byte[] file, int length) throws IOException {

@@ -84,6 +84,12 @@ public final class AccessPolicy {
                 List.of(
                         session,
                         new ToPath(RECORD, edit.getResumeUpload().getUpload().getPath()));
+            case DECLARE_UPLOAD_LENGTH ->
+                List.of(
+                        session,
+                        new ToPath(
+                                RECORD,
+                                edit.getDeclareUploadLength().getUpload().getPath()));
             case RENAME ->
                 List.of(
                         session,

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable;
@@ -116,7 +117,11 @@ final class Delegations {
             return createAccess(state, token, request.path(), ReadDelegation.Scope.FILE)
                     .build();
         }
-        return createAccess(state, token, request.path(), ReadDelegation.Scope.LISTING)
+        FilePath directory = request.path();
+        return createAccess(state, token, directory, ReadDelegation.Scope.LISTING)
+                .setIsBucketMissing(!directory.isRoot()
+                        && token.coversPath(directory)
+                        && !(state.getNamespace().findPath(directory.getPrefix(1)) instanceof DirectoryInode))
                 .addAllBucketNames(token.prefixes().stream()
                         .map(prefix -> prefix.isRoot() ? "" : prefix.names().getFirst())
                         .distinct()

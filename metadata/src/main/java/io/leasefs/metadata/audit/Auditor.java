@@ -119,6 +119,7 @@ public final class Auditor {
                     ABANDON,
                     FENCE_UPLOAD,
                     RESUME_UPLOAD,
+                    DECLARE_UPLOAD_LENGTH,
                     OPERATION_NOT_SET -> false;
         };
     }

@@ -349,6 +349,7 @@ public final class MetadataState {
                 return createResponse(EditResult.newBuilder()
                         .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload())));
             }
+            case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
             case MAKE_DIRECTORY ->
                 namespace.makeDirectory(
                         FilePath.parse(request.getMakeDirectory().getPath()),

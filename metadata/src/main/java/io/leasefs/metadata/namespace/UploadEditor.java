@@ -12,6 +12,7 @@ import io.leasefs.metadata.wire.UploadRecord;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.DeclareUploadLength;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.LeaseGrant;
@@ -75,11 +76,8 @@ final class UploadEditor {
             throw LeaseFsException.create(
                     LEASE_HELD, "the upload of %s is not suspended at offset %d", path, request.getOffset());
         }
-        UploadRecord record = requireNonNull(file.upload());
-        if (request.hasUploadLength() && !record.hasUploadLength()) {
-            file = file.withUpload(record.toBuilder()
-                    .setUploadLength(request.getUploadLength())
-                    .build());
+        if (request.hasUploadLength()) {
+            file = addLength(file, request.getUploadLength());
         }
         CreateFile publication = null;
         TrashEntry entry = findIncompleteEntry(FilePath.parse(path), file);
@@ -94,6 +92,25 @@ final class UploadEditor {
                     .build();
         }
         return fileEditor.grantLease(file, new Lease(sessionId, ImmutableList.of(), publication));
+    }
+
+    void declareLength(long sessionId, DeclareUploadLength request) throws LeaseFsException {
+        FileInode file = getOwnUpload(sessionId, request.getUpload());
+        if (file.lease() == null || file.lease().sessionId() != sessionId) {
+            throw LeaseFsException.create(
+                    LEASE_LOST,
+                    "this session is not writing the upload of %s",
+                    request.getUpload().getPath());
+        }
+        namespace.putFile(addLength(file, request.getUploadLength()));
+    }
+
+    private static FileInode addLength(FileInode file, long uploadLength) {
+        UploadRecord record = requireNonNull(file.upload());
+        return record.hasUploadLength()
+                ? file
+                : file.withUpload(
+                        record.toBuilder().setUploadLength(uploadLength).build());
     }
 
     private static State getState(FileInode file) {

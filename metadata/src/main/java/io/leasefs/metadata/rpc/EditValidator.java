@@ -42,6 +42,8 @@ final class EditValidator {
             case FEED -> List.of(request.getFeed().getName());
             case FENCE_UPLOAD -> List.of(request.getFenceUpload().getUpload().getPath());
             case RESUME_UPLOAD -> List.of(request.getResumeUpload().getUpload().getPath());
+            case DECLARE_UPLOAD_LENGTH ->
+                List.of(request.getDeclareUploadLength().getUpload().getPath());
             case RENAME ->
                 List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
             case DELETE -> List.of(request.getDelete().getPath());

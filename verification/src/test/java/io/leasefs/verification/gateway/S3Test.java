@@ -87,6 +87,7 @@ final class S3Test {
         assertThat(runAws(rootKeys, "s3", "cp", "s3://files/a.ts", "-").stdout().size())
                 .isEqualTo(100);
         assertError(runAws(rootKeys, "s3", "ls", "s3://missing"), "NoSuchBucket");
+        assertError(runAws(rootKeys, "s3", "sync", "s3://missing/17", directory + "/none"), "NoSuchBucket");
 
         runAws(viewerKeys, "s3", "sync", "s3://cameras/17", directory + "/copy").assertSuccess();
         assertCopy(directory.resolve("copy"));
