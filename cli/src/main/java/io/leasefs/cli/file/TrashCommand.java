@@ -5,6 +5,7 @@ import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import java.io.IOException;
@@ -133,7 +134,11 @@ public final class TrashCommand {
         @Override
         protected void runWithClient(LeaseFsClient client) throws IOException {
             if (restoresAll) {
-                visitEntries(client, path, entry -> restoreOnce(client, entry.getPath()));
+                visitEntries(client, path, entry -> {
+                    if (entry.getCause() != DeletionCause.INCOMPLETE) {
+                        restoreOnce(client, entry.getPath());
+                    }
+                });
             }
             // If --all found no entry, this call fails with the error for a path that is not in the trash.
             if (lastPath.isEmpty()) {

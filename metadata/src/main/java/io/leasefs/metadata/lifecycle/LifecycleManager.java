@@ -73,12 +73,13 @@ public final class LifecycleManager {
             expireFiles();
         }
         measureEntry();
+        logClock();
     }
 
     /** Returns whether a full cluster is about to get space from the trash. */
     public boolean canFreeSpace() {
         return purger.isSpaceReturning(clock.getMillis())
-                || (!namespace.getTrash().getEntries().isEmpty()
+                || (namespace.getTrash().getBytes().getTotalWeight() > 0
                         && !state.getMaintenance().getIsExpirySuspended());
     }
 
@@ -105,8 +106,14 @@ public final class LifecycleManager {
         }
     }
 
-    private boolean hasPolicies() {
-        return namespace.findPolicyDirectoryIdAfter(0) != 0;
+    /** A file's age counts before it gets a retention period, too. */
+    private void logClock() {
+        if (clock.getMillis() - namespace.getExpiryClockMillis() > CLOCK_LOG_INTERVAL_MILLIS
+                && (namespace.getFileCount() > 0
+                        || !namespace.getTrash().getEntries().isEmpty())
+                && !editsInFlight.contains(Edit.OperationCase.PURGE_TRASH_ENTRIES)) {
+            proposeEdit(Edit.newBuilder().setPurgeTrashEntries(InodeIds.getDefaultInstance()), () -> {});
+        }
     }
 
     private void purgeEntries() {
@@ -114,9 +121,7 @@ public final class LifecycleManager {
             return;
         }
         List<Long> entryIds = purger.chooseEntries(clock.getMillis());
-        boolean isClockLogDue = clock.getMillis() - namespace.getExpiryClockMillis() > CLOCK_LOG_INTERVAL_MILLIS
-                && (hasPolicies() || !namespace.getTrash().getEntries().isEmpty());
-        if (!entryIds.isEmpty() || isClockLogDue) {
+        if (!entryIds.isEmpty()) {
             // After a full batch the next one starts at once, so that purges keep up with deletes.
             proposeEdit(
                     Edit.newBuilder().setPurgeTrashEntries(InodeIds.newBuilder().addAllIds(entryIds)),

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class ShortageEstimator {
     private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
     private static final double MIN_HEADROOM_FRACTION = 0.01;
-    private static final double MAX_HEADROOM_FRACTION = 0.1;
+    private static final double MAX_ROUND_FRACTION = 0.1;
 
-    /** The headroom lasts this long at the recent rate of consumption. A peak of that rate decays in the same time. */
-    private static final double HEADROOM_MILLIS = 30_000;
+    /** The space that one round frees lasts this long at the recent rate of consumption. */
+    private static final double ROUND_MILLIS = 10_000;
+
+    /** A peak of that rate decays in this time. */
+    private static final double RATE_DECAY_MILLIS = 30_000;
 
     private final Supplier<@Nullable ClusterSpace> spaceSupplier;
     private final long chunkSizeBytes;
@@ -36,15 +39,15 @@ final class ShortageEstimator {
         }
         updateConsumptionRate(space, clockMillis);
         double minHeadroomBytes = (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * space.serverCount());
-        double headroomBytes = Math.max(
-                Math.max(minHeadroomBytes, space.capacityBytes() * MIN_HEADROOM_FRACTION),
-                Math.min(consumedBytesPerMilli * HEADROOM_MILLIS, space.capacityBytes() * MAX_HEADROOM_FRACTION));
+        double headroomBytes = Math.max(minHeadroomBytes, space.capacityBytes() * MIN_HEADROOM_FRACTION);
         if (space.availableBytes() >= headroomBytes && space.writableServerCount() >= Protocols.REPLICA_COUNT) {
             return 0;
         }
         // Chunk servers report freed space with a delay. If a round purged the whole deficit, the next round would see
         // the same deficit and purge it again.
-        return (long) (Math.max(minHeadroomBytes, Math.min(headroomBytes, consumedBytesPerMilli * HEADROOM_MILLIS / 3))
+        return (long) (Math.max(
+                        minHeadroomBytes,
+                        Math.min(space.capacityBytes() * MAX_ROUND_FRACTION, consumedBytesPerMilli * ROUND_MILLIS))
                 / Protocols.REPLICA_COUNT);
     }
 
@@ -54,7 +57,7 @@ final class ShortageEstimator {
             double elapsedMillis = (double) (clockMillis - previousClockMillis);
             consumedBytesPerMilli = Math.max(
                     (previousSpace.availableBytes() - space.availableBytes()) / elapsedMillis,
-                    consumedBytesPerMilli * StrictMath.exp(-elapsedMillis / HEADROOM_MILLIS));
+                    consumedBytesPerMilli * StrictMath.exp(-elapsedMillis / RATE_DECAY_MILLIS));
         }
         previousSpace = space;
         previousClockMillis = clockMillis;

@@ -49,11 +49,9 @@ final class TrashPurger {
 
     /** The entries of the previous call must have been purged, or their edit must have failed. */
     List<Long> chooseEntries(long clockMillis) {
-        if (trash.getEntries().isEmpty()) {
+        if (trash.getBytes().getTotalWeight() == 0) {
             shortageBytes = 0;
-            return List.of();
-        }
-        if (clockMillis >= nextSpaceCheckMillis) {
+        } else if (clockMillis >= nextSpaceCheckMillis) {
             shortageBytes = estimator.estimateShortageBytes(clockMillis);
             if (shortageBytes > 0) {
                 spaceReturnEndMillis = clockMillis + SPACE_RETURN_MILLIS;
@@ -85,17 +83,16 @@ final class TrashPurger {
     /** The largest tree is not counted, so that one mistaken {@code rm -r} of any size can be undone. */
     private List<Long> evictForFileCount(long clockMillis) {
         TrashUsage usage = trash.getDeletedInodes();
-        TrashEntry largestTree = trash.findLargestTree();
-        if (largestTree != null) {
-            usage.removeEntry(largestTree);
+        if (usage.getTotalWeight() <= settings.maxFileCount()) {
+            return List.of();
         }
+        List<TrashEntry> exemptTrees = trash.listLargestTreeCandidates();
+        exemptTrees.forEach(usage::removeEntry);
         List<Long> entryIds = chooseEvictions(
                 usage,
                 () -> usage.getTotalWeight() > settings.maxFileCount(),
                 _ -> recordEviction(clockMillis, "the trash exceeded trash.max.files"));
-        if (largestTree != null) {
-            usage.addEntry(largestTree);
-        }
+        exemptTrees.forEach(usage::addEntry);
         return entryIds;
     }
 
@@ -138,8 +135,8 @@ final class TrashPurger {
     private void recordEviction(long clockMillis, String cause) {
         if (clockMillis >= nextWarningMillis) {
             LOG.warn("Purging trash entries early, because {}", cause);
+            nextWarningMillis = clockMillis + WARNING_INTERVAL_MILLIS;
         }
         evictedEntryCount++;
-        nextWarningMillis = clockMillis + WARNING_INTERVAL_MILLIS;
     }
 }

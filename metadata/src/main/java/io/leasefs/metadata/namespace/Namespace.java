@@ -356,7 +356,11 @@ public final class Namespace {
 
     void putTrashEntry(TrashEntry entry) {
         inodes.putInode(entry);
-        trash.addEntry(entry);
+        trash.addEntry(
+                entry,
+                entry.cause() == DeletionCause.INCOMPLETE
+                        && findInode(entry.contentId()) instanceof FileInode file
+                        && file.upload() != null);
     }
 
     void removeTrashEntry(TrashEntry entry) {

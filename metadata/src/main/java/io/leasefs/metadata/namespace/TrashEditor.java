@@ -63,7 +63,9 @@ public final class TrashEditor {
 
     void restoreEntry(RestoreEntry request, long timeMillis) throws LeaseFsException {
         FilePath path = FilePath.parse(request.getPath());
-        TrashEntry entry = index.findEntryOfPath(path.toString(), request.getEntryId());
+        TrashEntry entry = request.getEntryId() == 0 && namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+                ? index.findCompleteEntryOfPath(path.toString())
+                : index.findEntryOfPath(path.toString(), request.getEntryId());
         if (entry == null) {
             throw LeaseFsException.create(
                     ErrorCode.NOT_FOUND,

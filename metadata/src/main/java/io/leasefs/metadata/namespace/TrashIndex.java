@@ -1,18 +1,23 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.leasefs.metadata.wire.TreeSize;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.DeletionCause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The trash entries by age and by path, with totals. It is derived from the inodes, and is not part of an image. */
@@ -28,11 +33,18 @@ public final class TrashIndex {
     private final TreeSet<TrashEntry> treesBySize = new TreeSet<>(
             Comparator.<TrashEntry>comparingLong(entry -> entry.size().getInodeCount())
                     .thenComparingLong(TrashEntry::id));
-    private final TrashUsage deletedInodes = new TrashUsage(
-            entry -> entry.cause() == DeletionCause.EXPIRED ? 0 : entry.size().getInodeCount());
+
+    /** These hold acknowledged bytes that nobody has deleted, so they have no weight and are never evicted. */
+    private final LongSet suspendedUploadIds = new LongOpenHashSet();
+
+    private final TrashUsage deletedInodes =
+            new TrashUsage(entry -> entry.cause() == DeletionCause.EXPIRED || suspendedUploadIds.contains(entry.id())
+                    ? 0
+                    : entry.size().getInodeCount());
     private final TrashUsage expiredFiles = new TrashUsage(entry -> entry.cause() == DeletionCause.EXPIRED ? 1 : 0);
-    private final TrashUsage bytes =
-            new TrashUsage(entry -> Math.max(1, entry.size().getByteCount()));
+    private final TrashUsage bytes = new TrashUsage(entry -> suspendedUploadIds.contains(entry.id())
+            ? 0
+            : Math.max(1, entry.size().getByteCount()));
     private long inodeCount;
     private long fileCount;
     private long byteCount;
@@ -89,13 +101,20 @@ public final class TrashIndex {
         return expiredFiles;
     }
 
-    /** Returns the byte counts of all entries. Each counts at least 1, so that a path's deletions are evicted in order. */
+    /** Returns the byte counts of the evictable entries. Each counts at least 1, so that a path's deletions are evicted in order. */
     public TrashUsage getBytes() {
         return bytes;
     }
 
-    public @Nullable TrashEntry findLargestTree() {
-        return treesBySize.isEmpty() ? null : treesBySize.last();
+    /** Returns the trees that are or may be the largest: the largest by its known size, and all that are not measured. */
+    public List<TrashEntry> listLargestTreeCandidates() {
+        return Stream.concat(
+                        treesBySize.reversed().stream().limit(1),
+                        unmeasuredEntryIds.stream()
+                                .map(id -> entriesById.get(id.longValue()))
+                                .filter(treesBySize::contains))
+                .distinct()
+                .toList();
     }
 
     /** Returns the path of the newest entry, if it follows {@code entryId} and its file was overwritten. */
@@ -119,7 +138,22 @@ public final class TrashIndex {
         return last != null && last.getKey().path().equals(path) ? last.getValue() : null;
     }
 
-    void addEntry(TrashEntry entry) {
+    /** Returns the most recent entry of {@code path} that is not the part of an upload, or else its most recent one. */
+    @Nullable
+    TrashEntry findCompleteEntryOfPath(String path) {
+        return Iterables.find(
+                entriesByPath
+                        .subMap(new PathKey(path, Long.MIN_VALUE), true, new PathKey(path, Long.MAX_VALUE), true)
+                        .descendingMap()
+                        .values(),
+                entry -> entry.cause() != DeletionCause.INCOMPLETE,
+                findEntryOfPath(path, 0));
+    }
+
+    void addEntry(TrashEntry entry, boolean isSuspendedUpload) {
+        if (isSuspendedUpload) {
+            suspendedUploadIds.add(entry.id());
+        }
         entriesById.put(entry.id(), entry);
         entriesByPath.put(new PathKey(entry.name(), entry.id()), entry);
         if (entry.size().getIsLowerBound()) {
@@ -142,6 +176,7 @@ public final class TrashIndex {
         deletedInodes.removeEntry(entry);
         expiredFiles.removeEntry(entry);
         bytes.removeEntry(entry);
+        suspendedUploadIds.remove(entry.id());
         addToTotals(entry.size(), -1);
     }
 

@@ -84,6 +84,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         delayedCloses.redirectCloses();
     }
 
+    public boolean canDeleteReplicas() {
+        return isViewComplete.getAsBoolean();
+    }
+
     /** Passes on the response to a committed close, after a delay if {@link DelayedCloses} requires one. */
     public void answerClose(FileLease lease, MetadataResponse response, Consumer<MetadataResponse> callback) {
         if (isClosed) {

@@ -55,7 +55,13 @@ public final class Leader implements LeaderContext {
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
-        lifecycle = new LifecycleManager(this, state, settings, expiryClock, storage::measureSpace);
+        // An eviction frees no space while replicas cannot be deleted, so each round would see the same shortage.
+        lifecycle = new LifecycleManager(
+                this,
+                state,
+                settings,
+                expiryClock,
+                () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         requestHandler =
                 new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
     }

@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.UploadId;
 import io.leasefs.protocol.wire.UploadStatus.State;
@@ -109,6 +110,40 @@ class UploadEditorTest {
                 .extracting(TrashEntry::contentId)
                 .containsExactly(abandoned.getFileId(), late.getFileId());
         assertThat(driver.getFile(PATH).id()).isEqualTo(published.getFileId());
+    }
+
+    @Test
+    void restoreByPathPrefersCompleteFileToLaterPartOfUpload() throws IOException {
+        var request = CreateFile.newBuilder().setPublishOnClose(true).setKeepIncomplete(true);
+        FileLease interrupted = createFile(request);
+        FileLease complete = createFile(request);
+        driver.closeFile(complete, 10, createSeal(0, 0, 10));
+        driver.applyRequest(
+                EditRequest.newBuilder().setDelete(Delete.newBuilder().setPath(PATH)));
+        driver.applyRequest(EditRequest.newBuilder().setAbandon(interrupted));
+
+        driver.applyRequest(EditRequest.newBuilder()
+                .setRestore(RestoreEntry.newBuilder().setPath(PATH).setTargetPath(PATH)));
+
+        assertThat(driver.getFile(PATH).id()).isEqualTo(complete.getFileId());
+    }
+
+    @Test
+    void suspendedUploadCannotBeEvicted() throws IOException {
+        FileLease lease = createFile(CreateFile.newBuilder()
+                .setResumable(true)
+                .setPublishOnClose(true)
+                .setKeepIncomplete(true));
+        fenceUpload(lease);
+        finishRecovery(lease, 10);
+
+        for (int round = 0; round < 2; round++) {
+            TrashIndex trash = driver.getState().getNamespace().getTrash();
+            assertThat(trash.getEntries()).hasSize(1);
+            assertThat(trash.getBytes().findEntryIdToEvict()).isZero();
+            assertThat(trash.getDeletedInodes().findEntryIdToEvict()).isZero();
+            driver.reloadState();
+        }
     }
 
     @Test

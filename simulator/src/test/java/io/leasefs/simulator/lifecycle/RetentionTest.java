@@ -40,6 +40,18 @@ final class RetentionTest extends LifecycleFixture {
     }
 
     @Test
+    void ageFromBeforeThePolicySurvivesFailoverOfIdleCluster() throws IOException {
+        writeFile("/a");
+        cluster.runFor(PERIOD.multipliedBy(2));
+        cluster.crashLeader().startProcess();
+
+        setRetention("/", POLICY);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listTrash("/a")).hasSize(1);
+    }
+
+    @Test
     void restoreAndAppendStartANewPeriod() throws IOException {
         setRetention("/", POLICY);
         byte[] bytes = writeFile("/a");

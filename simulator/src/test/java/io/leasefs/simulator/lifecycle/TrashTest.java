@@ -213,6 +213,43 @@ final class TrashTest extends LifecycleFixture {
         assertThat(client.readFile("/a")).isEqualTo(bytes);
     }
 
+    @Test
+    void keepsLargestTreeBeforeItIsMeasured() throws IOException {
+        createEmptyFiles("/earlier", 1100);
+        deletePath("/earlier");
+        for (int camera = 0; camera < 20; camera++) {
+            for (String path : createEmptyFiles("/cameras/" + camera, MAX_TRASH_FILES / 20)) {
+                deletePath(path);
+            }
+        }
+        createEmptyFiles("/cameras/archive", 3000);
+
+        deletePath("/cameras/archive");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listTrash("/cameras/archive")).hasSize(1);
+    }
+
+    @Test
+    void evictsNothingWhileNewLeaderDeletesNoReplica() throws IOException {
+        for (int index = 0; index < 10; index++) {
+            writeFile("/old/" + index);
+            deletePath("/old/" + index);
+        }
+        limitDiskCapacity(cluster.getChunkServers().subList(5, 6), 400_000);
+        cluster.getChunkServers().getLast().crashProcess();
+        cluster.crashLeader();
+        cluster.waitForLeader();
+
+        limitDiskCapacity(cluster.getChunkServers().subList(0, 5), 400_000);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(listTrash("/")).hasSize(10);
+
+        cluster.getChunkServers().getLast().startProcess();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(listTrash("/")).isEmpty();
+    }
+
     private void limitDiskCapacity(List<SimulatedChunkServer> servers, int capacityBytes) {
         for (SimulatedChunkServer server : servers) {
             server.getDisks().forEach(disk -> disk.setCapacityBytes(capacityBytes));
