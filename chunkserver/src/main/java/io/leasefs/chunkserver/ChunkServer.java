@@ -7,6 +7,7 @@ import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.pipeline.WriteStatistics;
 import io.leasefs.chunkserver.read.ReadService;
 import io.leasefs.chunkserver.read.ReaderConnections;
+import io.leasefs.chunkserver.replica.DiscardListener;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.report.CommandProcessor;
@@ -56,6 +57,7 @@ public final class ChunkServer {
     private final ChunkServerSettings settings;
     private final GrantSigner grantSigner;
     private final VolumeSet volumes;
+    private DiscardListener discardListener = DiscardListener.NONE;
     private @Nullable Services services;
 
     private record Services(PipelineService pipelines, ReadService reads, ReportService reports) {}
@@ -97,6 +99,11 @@ public final class ChunkServer {
     public static void formatStorage(String clusterId, List<Disk> disks, StoreType storeType, RandomGenerator random)
             throws IOException {
         StorageFormatter.formatDisks(clusterId, disks, storeType, random);
+    }
+
+    /** Must precede {@link #start}. */
+    public void setDiscardListener(DiscardListener listener) {
+        discardListener = listener;
     }
 
     /**
@@ -149,7 +156,7 @@ public final class ChunkServer {
         ServerEndpoint endpoint = grants.signIpAddress(unsignedEndpoint);
         var table = new ReplicaTable();
         volumes.limitReplicaCount(table::getReplicaCount, settings.computeMaxReplicaCount(volumes.getDiskCount()));
-        var replicaManager = new ReplicaManager(loop, volumes, table, inventory);
+        var replicaManager = new ReplicaManager(loop, volumes, table, inventory, discardListener);
 
         var pipelineService = new PipelineService(
                 loop, network, endpoint, volumes, table, replicaManager, grants, readers, settings.writeBufferBytes());

@@ -206,6 +206,11 @@ final class ReplicaCommandTest {
                         .hasFailure())
                 .isFalse();
         assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
+        assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
+        ReplicaReport report =
+                fixture.head.getReports().replicas.values().iterator().next();
+        fixture.head.getReports().sendCommand(TERM, createDelete(report.getDuplicates().getReplicas(0).toBuilder()));
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(fixture.head.countReplicaFiles()).isOne();
         assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isNull();
     }

@@ -10,6 +10,7 @@ import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -17,6 +18,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
@@ -93,9 +96,7 @@ public final class ReadService {
         CompletableFuture<ByteBuf> result = replica == null ? null : readReplica(loop, replica, request);
         for (StoredReplica duplicate :
                 table.listDuplicates(new ChunkId(request.getFileId(), request.getChunkIndex()))) {
-            // A sealed replica matches every pipeline id, but a sealed duplicate may be from lost metadata.
-            if (matchesRequest(duplicate, request)
-                    && (duplicate instanceof UnsealedReplica || duplicate.getVersion() == request.getVersion())) {
+            if (matchesRequest(duplicate, request)) {
                 result = result == null
                         ? readReplica(loop, duplicate, request)
                         : result.exceptionallyCompose(_ -> readReplica(loop, duplicate, request));
@@ -105,6 +106,33 @@ public final class ReadService {
             throw createUnavailable(request);
         }
         return result;
+    }
+
+    /** Starts a disk task for a request with {@code is_extent_query}, whose result arrives on {@code loop}. */
+    CompletableFuture<Progress> startExtentQuery(EventLoop loop, ReadRequest request) {
+        var chunkId = new ChunkId(request.getFileId(), request.getChunkIndex());
+        List<StoredReplica> replicas = Stream.concat(
+                        Stream.ofNullable(table.findReplica(chunkId)), table.listDuplicates(chunkId).stream())
+                .filter(replica -> matchesRequest(replica, request))
+                .toList();
+        StoredReplica replica =
+                replicas.stream().filter(ReadService::isUndamaged).findFirst().orElse(null);
+        if (replica == null) {
+            return replicas.isEmpty()
+                    ? CompletableFuture.failedFuture(createUnavailable(request))
+                    : CompletableFuture.completedFuture(Progress.getDefaultInstance());
+        }
+        return DiskTasks.submitTask(
+                        volumes.getVolume(replica).getScheduler().getReadExecutor(replica), loop, replica::readExtent)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        handleError(replica, request, DiskTasks.unwrapIoException(error))));
+    }
+
+    private static boolean isUndamaged(StoredReplica replica) {
+        return switch (replica) {
+            case SealedReplica sealed -> !sealed.isCorrupt();
+            case UnsealedReplica unsealed -> unsealed.getDamage() == null;
+        };
     }
 
     private CompletableFuture<ByteBuf> readReplica(EventLoop loop, StoredReplica replica, ReadRequest request) {
@@ -133,12 +161,17 @@ public final class ReadService {
         return request.getLength() > 0 && request.getLength() <= Protocols.MAX_READ_BYTES;
     }
 
-    private static boolean matchesRequest(StoredReplica replica, ReadRequest request) {
+    /** A sealed replica has no pipeline id. A generation logs one pipeline per chunk, but the next may reuse the chunk's index. */
+    private boolean matchesRequest(StoredReplica replica, ReadRequest request) {
         if (request.getPipelineId() == PipelineIds.MATCH_BY_VERSION) {
             return replica.getVersion() == request.getVersion();
         }
         return switch (replica) {
-            case SealedReplica _ -> true;
+            case SealedReplica _ ->
+                ChunkVersions.getGeneration(replica.getVersion())
+                        == (request.getVersion() == 0
+                                ? request.getGrant().getGeneration()
+                                : ChunkVersions.getGeneration(request.getVersion()));
             case UnsealedReplica unsealed -> unsealed.getHeader().pipelineId() == request.getPipelineId();
         };
     }

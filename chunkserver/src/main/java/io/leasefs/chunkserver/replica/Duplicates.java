@@ -3,6 +3,9 @@ package io.leasefs.chunkserver.replica;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaReport;
@@ -13,13 +16,13 @@ import java.util.Comparator;
  * The rules for several replicas of one chunk on one server, which a copy or a returning disk leaves. One is the primary.
  * The others are duplicates, which are reported and serve reads.
  *
- * <p>Invariant: a server deletes a replica only if a leader's command {@link #matchesReport names it}, or if it {@link
- * #isRedundant adds no byte} to the primary. Only the leader knows whether other servers hold a replica's bytes.
+ * <p>Invariant: a server deletes a replica only if a leader's command {@link #matchesReport names it}, or if it
+ * {@link #isEmpty has no packet}. Only the leader knows whether other servers hold a replica's bytes.
  */
 final class Duplicates {
-    /** Among loaded replicas, the greatest in this order becomes the primary. */
-    static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
-                    replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
+    /** Among loaded replicas, the greatest in this order becomes the primary. A later generation may reuse a chunk's index. */
+    static final Comparator<StoredReplica> PREFERENCE = Comparator.comparingInt(Duplicates::getGeneration)
+            .thenComparingInt(replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
             .thenComparingLong(StoredReplica::getVersion)
             .thenComparingLong(replica -> getDurable(replica).getEndOffset())
             .thenComparingLong(replica -> getDurable(replica).getFlushPoint())
@@ -29,19 +32,25 @@ final class Duplicates {
 
     private Duplicates() {}
 
-    /** Returns whether {@code replica} has no packet, or {@code primary} is an undamaged replica of the same sealed extent. */
-    static boolean isRedundant(StoredReplica replica, StoredReplica primary) {
-        return switch (replica) {
-            case SealedReplica _ ->
-                primary instanceof SealedReplica sealed
-                        && !sealed.isCorrupt()
-                        && sealed.getVersion() == replica.getVersion();
-            case UnsealedReplica unsealed -> {
-                ReplicaDamage damage = unsealed.getDamage();
-                yield unsealed.getDurable().equals(Progress.getDefaultInstance())
-                        && (damage == null || (damage.getLaterExtentsCount() == 0 && !damage.getHasReadError()));
-            }
-        };
+    static int getGeneration(StoredReplica replica) {
+        return ChunkVersions.getGeneration(replica.getVersion());
+    }
+
+    static boolean isEmpty(StoredReplica replica) {
+        if (!(replica instanceof UnsealedReplica unsealed)) {
+            return false;
+        }
+        ReplicaDamage damage = unsealed.getDamage();
+        return unsealed.getDurable().equals(Progress.getDefaultInstance())
+                && (damage == null || (damage.getLaterExtentsCount() == 0 && !damage.getHasReadError()));
+    }
+
+    /** Returns whether {@code command} fences or queries {@code replica}. */
+    static boolean matchesFence(StoredReplica replica, FenceReplica command) {
+        return command.getPipelineId() == PipelineIds.MATCH_BY_VERSION
+                ? replica instanceof SealedReplica && replica.getVersion() == command.getVersion()
+                : replica instanceof UnsealedReplica unsealed
+                        && unsealed.getHeader().pipelineId() == command.getPipelineId();
     }
 
     /** Returns whether {@code replica} holds exactly the bytes that a leader has inferred from {@code report}. */

@@ -12,6 +12,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +49,15 @@ public final class ReplicaManager {
     private final VolumeSet volumes;
     private final ReplicaTable table;
     private final ChunkOperationQueue operations;
+    private final DiscardListener discardListener;
 
-    public ReplicaManager(EventLoop loop, VolumeSet volumes, ReplicaTable table, List<StoredReplica> inventory) {
+    public ReplicaManager(
+            EventLoop loop,
+            VolumeSet volumes,
+            ReplicaTable table,
+            List<StoredReplica> inventory,
+            DiscardListener discardListener) {
+        this.discardListener = discardListener;
         this.loop = loop;
         this.volumes = volumes;
         this.table = table;
@@ -67,8 +76,13 @@ public final class ReplicaManager {
             ReplicaHeader header, long capacityBytes, Consumer<Failure> streamTerminator) {
         ChunkId chunkId = header.chunkId();
         return operations.submitOperation(chunkId, () -> {
-            if (table.findReplica(chunkId) == null) {
+            StoredReplica primary = table.findReplica(chunkId);
+            if (primary == null) {
                 return createOnVolume(header, capacityBytes, streamTerminator);
+            }
+            if (Duplicates.getGeneration(primary) < ChunkVersions.getGeneration(header.version())) {
+                return removePrimary(primary, "was displaced by a later generation")
+                        .thenCompose(_ -> createOnVolume(header, capacityBytes, streamTerminator));
             }
             OpenReplica existing = table.findOpenReplica(chunkId);
             if (existing == null || !isReplaceable(existing, header)) {
@@ -89,9 +103,9 @@ public final class ReplicaManager {
     public CompletableFuture<FenceResult> fenceReplica(FenceReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
-            if (command.getPipelineId() == PipelineIds.MATCH_BY_VERSION
-                    && table.findReplica(chunkId) instanceof SealedReplica sealed
-                    && sealed.getVersion() == command.getVersion()) {
+            promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
+            if (table.findReplica(chunkId) instanceof SealedReplica sealed
+                    && Duplicates.matchesFence(sealed, command)) {
                 return describeSealedReplica(sealed, describeFence(chunkId, command));
             }
             OpenReplica replica = findFenceTarget(chunkId, command);
@@ -115,6 +129,7 @@ public final class ReplicaManager {
     public CompletableFuture<Void> sealReplica(SealReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
+            promoteDuplicate(chunkId, duplicate -> duplicate.getVersion() == command.getVersion());
             OpenReplica replica = table.findOpenReplica(chunkId);
             if (replica == null) {
                 table.publishChange(chunkId);
@@ -144,10 +159,7 @@ public final class ReplicaManager {
             if (!command.hasReported() || Duplicates.matchesReport(replica, command.getReported())) {
                 return discardReplica(replica, "was deleted");
             }
-            terminateStream(chunkId, createRemovalFailure(chunkId, "was deleted"));
-            CompletableFuture<Void> demotion = addDuplicate(replica);
-            table.removeReplica(chunkId);
-            return demotion;
+            return removePrimary(replica, "was deleted");
         });
     }
 
@@ -301,25 +313,35 @@ public final class ReplicaManager {
     private CompletableFuture<Void> sealOrMarkStale(OpenReplica replica, SealReplica command) {
         UnsealedReplica stored = replica.getStored();
         Progress durable = stored.getDurable();
-        if (command.hasReportedEndOffset()
-                && stored.getHeader().isFenced()
-                && durable.getEndOffset() > Math.max(command.getEndOffset(), command.getReportedEndOffset())) {
-            // The leader has not seen the bytes that the seal would cut, and a later chunk may need them.
-            table.publishChange(stored.getChunkId());
-            return completedFuture(null);
-        }
         boolean isCurrent = isInTable(stored)
                 && !stored.isFailed()
                 && stored.getVersion() == command.getVersion()
                 && durable.getStartOffset() <= command.getStartOffset()
                 && command.getStartOffset() < command.getEndOffset()
-                && command.getEndOffset() <= durable.getEndOffset();
+                && command.getEndOffset() <= durable.getEndOffset()
+                && !(command.getKeepsExtent()
+                        && stored.getDamage() != null
+                        && stored.getDamage().getLaterExtentsCount() > 0);
         if (!isCurrent) {
             replica.isStale = true;
             table.publishChange(stored.getChunkId());
             return completedFuture(null);
         }
-        return stored.sealReplica(command.getStartOffset(), command.getEndOffset())
+        if (command.hasReportedEndOffset()
+                && (stored.getHeader().isFenced() || command.getKeepsExtent())
+                && durable.getEndOffset() > Math.max(command.getEndOffset(), command.getReportedEndOffset())) {
+            // The leader has not judged the bytes that the seal would cut, and a later chunk may need them.
+            table.publishChange(stored.getChunkId());
+            return completedFuture(null);
+        }
+        Progress extent = command.getKeepsExtent()
+                ? durable
+                : Progress.newBuilder()
+                        .setStartOffset(command.getStartOffset())
+                        .setEndOffset(command.getEndOffset())
+                        .build();
+        discardListener.onDiscard(stored, extent);
+        return stored.sealReplica(extent.getStartOffset(), extent.getEndOffset())
                 .handle((sealedReplica, error) -> {
                     if (error != null) {
                         // On a full disk the replica stays unsealed and readable, and the leader repeats the seal.
@@ -347,7 +369,7 @@ public final class ReplicaManager {
         ChunkId chunkId = replica.getChunkId();
         StoredReplica existing = table.findReplica(chunkId);
         terminateStream(chunkId, createRemovalFailure(chunkId, "was displaced by another replica"));
-        CompletableFuture<Void> demotion = existing == null ? completedFuture(null) : demoteReplica(existing, replica);
+        CompletableFuture<Void> demotion = existing == null ? completedFuture(null) : demoteReplica(existing);
         switch (replica) {
             case SealedReplica sealed -> table.putSealedReplica(sealed);
             case UnsealedReplica unsealed ->
@@ -356,10 +378,30 @@ public final class ReplicaManager {
         return demotion;
     }
 
-    private CompletableFuture<Void> demoteReplica(StoredReplica replica, StoredReplica primary) {
-        return Duplicates.isRedundant(replica, primary)
-                ? volumes.getVolume(replica).deleteReplica(replica)
-                : addDuplicate(replica);
+    /** Lets a matching duplicate displace a primary of another generation. Only a leader knows which backup it serves. */
+    private void promoteDuplicate(ChunkId chunkId, Predicate<StoredReplica> filter) {
+        StoredReplica primary = table.findReplica(chunkId);
+        table.listDuplicates(chunkId).stream()
+                .filter(duplicate ->
+                        primary != null && Duplicates.getGeneration(duplicate) != Duplicates.getGeneration(primary))
+                .filter(filter)
+                .max(Duplicates.PREFERENCE)
+                .ifPresent(duplicate -> {
+                    DiskTasks.handleCompletion(loop, makePrimary(duplicate), () -> {});
+                    table.removeDuplicate(duplicate);
+                });
+    }
+
+    /** Keeps {@code replica} as a duplicate, and leaves its chunk without a primary. */
+    private CompletableFuture<Void> removePrimary(StoredReplica replica, String reason) {
+        terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), reason));
+        CompletableFuture<Void> demotion = addDuplicate(replica);
+        table.removeReplica(replica.getChunkId());
+        return demotion;
+    }
+
+    private CompletableFuture<Void> demoteReplica(StoredReplica replica) {
+        return Duplicates.isEmpty(replica) ? deleteStoredReplica(replica) : addDuplicate(replica);
     }
 
     /** Queued appends may still extend {@code replica}, so it is reported again after them. */
@@ -374,7 +416,7 @@ public final class ReplicaManager {
         for (StoredReplica duplicate : table.listDuplicates(chunkId)) {
             if (Duplicates.matchesReport(duplicate, report)) {
                 table.removeDuplicate(duplicate);
-                return volumes.getVolume(duplicate).deleteReplica(duplicate);
+                return deleteStoredReplica(duplicate);
             }
         }
         return completedFuture(null);
@@ -384,6 +426,11 @@ public final class ReplicaManager {
     private CompletableFuture<Void> discardReplica(StoredReplica replica, String reason) {
         terminateStream(replica.getChunkId(), createRemovalFailure(replica.getChunkId(), reason));
         table.removeReplica(replica.getChunkId());
+        return deleteStoredReplica(replica);
+    }
+
+    private CompletableFuture<Void> deleteStoredReplica(StoredReplica replica) {
+        discardListener.onDiscard(replica, Progress.getDefaultInstance());
         return volumes.getVolume(replica).deleteReplica(replica);
     }
 
@@ -412,7 +459,7 @@ public final class ReplicaManager {
         StoredReplica existing = table.findReplica(replica.getChunkId());
         CompletableFuture<Void> demotion = existing == null || Duplicates.PREFERENCE.compare(replica, existing) > 0
                 ? makePrimary(replica)
-                : demoteReplica(replica, existing);
+                : demoteReplica(replica);
         if (existing != null) {
             DiskTasks.handleCompletion(loop, demotion, () -> {});
         }

@@ -37,9 +37,9 @@ final class CopyJob implements ReadListener, AppendListener {
 
     private final ReplicaCopier copier;
     private final ChunkId chunkId;
-    private final Progress extent;
     private final PacketSequence copiedPackets = new PacketSequence();
     private @Nullable UnsealedReplica copy;
+    private Progress extent;
     private long nextOffset;
     private int sourceIndex;
     private int failedSourceCount;
@@ -50,7 +50,6 @@ final class CopyJob implements ReadListener, AppendListener {
         this.command = command;
         this.chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         this.extent = command.getExtent();
-        this.nextOffset = extent.getStartOffset();
     }
 
     void startCopy() {
@@ -62,9 +61,18 @@ final class CopyJob implements ReadListener, AppendListener {
                     ErrorCode.INVALID_ARGUMENT, "copy of chunk %s has an invalid extent or no source", chunkId));
             return;
         }
+        new CopyExtentQuery(copier, command, this::createCopy, this::failCopy).queryNextSource();
+    }
+
+    private void createCopy(Progress copiedExtent) {
+        if (result.isDone()) {
+            return;
+        }
+        extent = copiedExtent;
+        nextOffset = extent.getStartOffset();
         Volume volume;
         try {
-            volume = copier.volumes.selectVolume(extentBytes);
+            volume = copier.volumes.selectVolume(extent.getEndOffset() - extent.getStartOffset());
         } catch (LeaseFsException e) {
             failCopy(e.getFailure());
             return;

@@ -96,7 +96,7 @@ final class OpenChunkWatch {
                         longest.getStartOffset(),
                         endOffset,
                         chunk.getPipelineId(),
-                        0,
+                        chunk.getVersion(),
                         chunk.getMembersList(),
                         List.of())
                 : null;

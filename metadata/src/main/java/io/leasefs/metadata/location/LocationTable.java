@@ -45,12 +45,14 @@ public final class LocationTable {
         visitFile(fileId, FileLocations::markDeleted);
     }
 
-    /** Records a sealed replica if it matches the logged extents, and returns whether it does. */
+    /** Records a sealed replica if it matches a nonempty chunk or a deleted file, and returns whether it does. */
     public boolean addReplica(ChunkId chunkId, long version, int slot) {
         LocationShard shard = getShard(chunkId.fileId());
         synchronized (shard) {
             FileLocations locations = shard.findFile(chunkId.fileId());
-            if (locations == null || !locations.matchesReplica(chunkId.chunkIndex(), version)) {
+            if (locations == null
+                    || !locations.matchesReplica(chunkId.chunkIndex(), version)
+                    || !(locations.isDeleted() || locations.needsReplicas(chunkId.chunkIndex()))) {
                 return false;
             }
             locations.addReplica(chunkId.chunkIndex(), slot, slotOwners.get());

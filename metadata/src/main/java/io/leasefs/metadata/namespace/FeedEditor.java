@@ -137,6 +137,12 @@ final class FeedEditor implements StateListener {
                 && namespace.findLiveFile(file.id()) != null;
     }
 
+    /** A lost part of the log may have added chunks to a file of an earlier generation, and a deletion takes their replicas too. */
+    private boolean mayHaveLostEdits(FileInode file) {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+                && IdAllocator.getIdGeneration(file.id()) < IdAllocator.getEpochGeneration(file.epoch());
+    }
+
     private void endFile(FeedRecord.Builder feed, FileInode before, @Nullable FileInode after) {
         List<Long> openFileIds = feed.getOpenFileIdsList().stream()
                 .filter(fileId -> fileId != before.id())
@@ -145,7 +151,9 @@ final class FeedEditor implements StateListener {
         boolean isAbnormal = before.isRecovering() || feed.getInterruptedFileId() == before.id();
         long length = after == null ? 0 : after.flushPoint();
         if (after != null && length == 0 && feed.getDeletesEmptyFiles()) {
-            emptyFileId = before.id();
+            if (!mayHaveLostEdits(before)) {
+                emptyFileId = before.id();
+            }
             feed.setHasEndedAbnormally(feed.getHasEndedAbnormally() || isAbnormal);
             return;
         }

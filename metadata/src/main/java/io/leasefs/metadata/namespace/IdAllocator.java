@@ -1,6 +1,7 @@
 package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.IdCounters;
+import io.leasefs.protocol.ChunkVersions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -11,7 +12,6 @@ public final class IdAllocator {
     public static final int MAX_GENERATION = (1 << 15) - 1;
 
     private static final int ID_GENERATION_SHIFT = 48;
-    private static final int EPOCH_GENERATION_SHIFT = 32;
 
     private int generation;
     private long nextInodeId;
@@ -46,7 +46,11 @@ public final class IdAllocator {
 
     /** Returns the generation in which a lease epoch, and so a chunk version, was issued. */
     public static int getEpochGeneration(long epoch) {
-        return (int) (epoch >>> EPOCH_GENERATION_SHIFT);
+        return ChunkVersions.getGeneration(epoch);
+    }
+
+    static int getIdGeneration(long id) {
+        return (int) (id >>> ID_GENERATION_SHIFT);
     }
 
     long allocateInodeId() {
@@ -58,7 +62,7 @@ public final class IdAllocator {
     }
 
     long getEpochAfter(long epoch) {
-        return Math.max(epoch + 1, (long) generation << EPOCH_GENERATION_SHIFT);
+        return Math.max(epoch + 1, (long) generation << ChunkVersions.GENERATION_SHIFT);
     }
 
     /** Returns false, without a change, unless {@code newGeneration} is higher and within the limit. */

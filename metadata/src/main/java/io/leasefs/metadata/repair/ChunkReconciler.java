@@ -154,16 +154,26 @@ final class ChunkReconciler {
 
     private void sealReplicas(ChunkId chunkId, SealedChunkState chunk) {
         for (TrackedReplica replica : chunk.unsealedReplicas) {
-            if (replica.stream().isResponsive() && retention.maySeal(chunk, replica)) {
-                SealReplica.Builder seal = SealReplica.newBuilder()
-                        .setFileId(chunkId.fileId())
-                        .setChunkIndex(chunkId.chunkIndex())
-                        .setVersion(chunk.version)
-                        .setStartOffset(chunk.startOffset)
-                        .setEndOffset(chunk.endOffset)
-                        .setReportedEndOffset(replica.report().getDurable().getEndOffset());
-                scope.commands().addCommand(replica.stream(), command -> command.addSeals(seal));
+            if (retention.maySeal(chunk, replica)) {
+                sendSeal(replica.stream(), chunkId, chunk, SourceRetention.findRedundantEnd(chunk, replica));
             }
+        }
+        // These seals cut nothing. They make a server report its replica's version, or promote its duplicate.
+        chunk.unclassifiedHolders.forEach(holder -> sendSeal(holder, chunkId, chunk, chunk.endOffset));
+        chunk.listDisplacedReplicas().forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset));
+    }
+
+    private void sendSeal(ReportStream stream, ChunkId chunkId, SealedChunkState chunk, long redundantEndOffset) {
+        if (stream.isResponsive()) {
+            SealReplica.Builder seal = SealReplica.newBuilder()
+                    .setFileId(chunkId.fileId())
+                    .setChunkIndex(chunkId.chunkIndex())
+                    .setVersion(chunk.version)
+                    .setStartOffset(chunk.startOffset)
+                    .setEndOffset(chunk.endOffset)
+                    .setReportedEndOffset(redundantEndOffset)
+                    .setKeepsExtent(chunk.mayBeShortened);
+            scope.commands().addCommand(stream, command -> command.addSeals(seal));
         }
     }
 

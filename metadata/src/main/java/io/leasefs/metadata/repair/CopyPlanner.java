@@ -49,6 +49,7 @@ final class CopyPlanner {
         boolean needsOtherDomain = needsOtherDomain(chunk.currentHolders);
         if (chunk.currentHolders.size() == chunk.requiredCount
                 && chunk.drainingHolders.isEmpty()
+                && chunk.unclassifiedHolders.isEmpty()
                 && !needsOtherDomain) {
             queue.removeChunk(chunkId);
             return;
@@ -176,10 +177,14 @@ final class CopyPlanner {
             return;
         }
         List<ServerState> excludedServers = new ArrayList<>();
-        chunk.unknownReplicas.forEach(
-                replica -> excludedServers.add(replica.stream().getServer()));
+        for (TrackedReplica replica : chunk.unknownReplicas) {
+            if (!replica.isKeptWhenDisplaced()) {
+                excludedServers.add(replica.stream().getServer());
+            }
+        }
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
-            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId)
+                    || (!replica.isKeptWhenDisplaced() && retention.overlapsMissingChunk(chunk.file, replica))) {
                 excludedServers.add(replica.stream().getServer());
             }
         }

@@ -98,7 +98,7 @@ public final class PartialReplicas {
         return coveredOffset;
     }
 
-    private static boolean isSource(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
+    static boolean isSource(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
         Progress extent = replica.getPossibleExtent();
         return !extents.isEmpty(chunkIndex)
                 && extent.getStartOffset() < extents.getEndOffset(chunkIndex)

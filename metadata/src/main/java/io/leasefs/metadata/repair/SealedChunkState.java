@@ -14,6 +14,7 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The reported replicas of one sealed chunk, classified against the log. */
 final class SealedChunkState {
@@ -25,6 +26,12 @@ final class SealedChunkState {
     final long startOffset;
     final long endOffset;
     final int requiredCount;
+
+    /** Whether the file has an epoch of a later generation than the chunk, so that a restore may have shortened its extent. */
+    final boolean mayBeShortened;
+
+    /** The holders of an empty chunk in the location table, which does not keep their versions. */
+    final List<ReportStream> unclassifiedHolders = new ArrayList<>();
 
     /** Current replicas on members in service, silent ones included. */
     final List<ReportStream> currentHolders = new ArrayList<>();
@@ -41,7 +48,7 @@ final class SealedChunkState {
     /** Stale and corrupt replicas, and sealed replicas of an empty chunk. */
     final List<TrackedReplica> invalidReplicas = new ArrayList<>();
 
-    /** Replicas that a lost part of the log may have issued. Their bytes may differ, and they are never touched. */
+    /** Replicas that a lost part of the log may have issued, or of whose bytes it may have listed more. Only an operator deletes them. */
     final List<TrackedReplica> unknownReplicas = new ArrayList<>();
 
     SealedChunkState(FileInode file, int chunkIndex, ChunkReplicas replicas) {
@@ -52,16 +59,20 @@ final class SealedChunkState {
         version = isEmpty ? 0 : file.extents().getVersion(chunkIndex);
         requiredCount = isEmpty ? 0 : Protocols.REPLICA_COUNT;
         for (ReportStream holder : replicas.sealedHolders()) {
-            if (holder.getServer().isMember()) {
+            if (isEmpty) {
+                unclassifiedHolders.add(holder);
+            } else if (holder.getServer().isMember()) {
                 (holder.getServer().isDecommissioned() ? drainingHolders : currentHolders).add(holder);
             }
         }
         int generation = getEpochGeneration(isEmpty ? file.epoch() : version);
+        mayBeShortened = generation < getEpochGeneration(file.epoch());
         for (TrackedReplica replica : replicas.trackedReplicas()) {
             ReplicaState state = replica.getState();
             boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
             if (getEpochGeneration(replica.getVersion()) != generation
-                    || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)) {
+                    || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)
+                    || (!mayBeCurrent && mayHoldUnlistedBytes(replica))) {
                 unknownReplicas.add(replica);
             } else if (!mayBeCurrent) {
                 invalidReplicas.add(replica);
@@ -87,6 +98,32 @@ final class SealedChunkState {
         return invalidReplicas.stream()
                         .anyMatch(replica -> replica.getState() == ReplicaState.STALE && !replica.isDuplicate())
                 || !expectedReplicas.containsAll(unsealedReplicas);
+    }
+
+    /**
+     * Returns whether {@code replica} may hold bytes that a restore has cut off, and that the current replicas lack. A seal
+     * and a copy keep such bytes, so a replica that was sealed with the logged version holds no others.
+     */
+    boolean mayHoldUnlistedBytes(TrackedReplica replica) {
+        if (!mayBeShortened || !replica.hasData()) {
+            return false;
+        }
+        if (replica.getState() == ReplicaState.CORRUPT) {
+            return replica.getVersion() != version;
+        }
+        Progress extent = replica.getPossibleExtent();
+        return extent.getStartOffset() < startOffset || extent.getEndOffset() > endOffset;
+    }
+
+    /** Returns the duplicates with the logged version that a replica of another generation has displaced. */
+    List<TrackedReplica> listDisplacedReplicas() {
+        return Stream.concat(invalidReplicas.stream(), unknownReplicas.stream())
+                .filter(replica -> replica.isDuplicate() && replica.getVersion() == version)
+                .filter(replica -> unknownReplicas.stream()
+                        .anyMatch(primary -> primary.stream() == replica.stream()
+                                && !primary.isDuplicate()
+                                && getEpochGeneration(primary.getVersion()) != getEpochGeneration(version)))
+                .toList();
     }
 
     boolean isCoveredBy(TrackedReplica replica) {

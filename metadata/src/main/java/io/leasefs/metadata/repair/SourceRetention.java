@@ -33,7 +33,25 @@ final class SourceRetention {
 
     /** An unsealed replica with another version gets the seal first, because only the next report shows its extent. */
     boolean mayDelete(SealedChunkState chunk, TrackedReplica replica) {
-        return !hasOutdatedReport(chunk, replica) && !overlapsUnderReplicatedChunk(chunk.file, replica, 0);
+        return !hasOutdatedReport(chunk, replica)
+                && !chunk.mayHoldUnlistedBytes(replica)
+                && !overlapsUnderReplicatedChunk(chunk.file, replica, 0);
+    }
+
+    /** Returns whether {@code replica} holds bytes of any chunk, its own included, that lacks three confirmed holders. */
+    boolean isNeededSource(FileInode file, TrackedReplica replica) {
+        int chunkIndex = replica.report().getChunkIndex();
+        return overlapsUnderReplicatedChunk(file, replica, 0)
+                || (PartialReplicas.isSource(replica, file.extents(), chunkIndex)
+                        && countConfirmedHolders(file, chunkIndex) < Protocols.REPLICA_COUNT);
+    }
+
+    /**
+     * Returns the offset up to which a seal that {@link #maySeal} allows may cut. A fence in flight can make a replica current
+     * whose report is not, and none of its further bytes has then been judged.
+     */
+    static long findRedundantEnd(SealedChunkState chunk, TrackedReplica replica) {
+        return chunk.isCoveredBy(replica) ? replica.report().getDurable().getEndOffset() : chunk.endOffset;
     }
 
     /**
@@ -42,10 +60,16 @@ final class SourceRetention {
      * chunk of these only if that has it on three servers.
      */
     boolean maySeal(SealedChunkState chunk, TrackedReplica replica) {
-        return replica.report().getHasWriterVersion()
+        return (replica.report().getHasWriterVersion() && !chunk.mayBeShortened)
                 || !chunk.isCoveredBy(replica)
                 || !overlapsUnderReplicatedChunk(
                         chunk.file, replica, replica.report().getChunkIndex());
+    }
+
+    /** Returns whether {@code replica} may hold bytes of another chunk that has no confirmed holder. */
+    boolean overlapsMissingChunk(FileInode file, TrackedReplica replica) {
+        return PartialReplicas.streamOverlappedChunks(replica, file.extents())
+                .anyMatch(chunkIndex -> countConfirmedHolders(file, chunkIndex) == 0);
     }
 
     private int countConfirmedHolders(FileInode file, int chunkIndex) {

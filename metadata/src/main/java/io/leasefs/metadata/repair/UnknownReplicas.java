@@ -24,6 +24,7 @@ import java.util.Set;
 final class UnknownReplicas {
     private final LeaderScope scope;
     private final PendingDeletes deletes;
+    private final SourceRetention retention;
     private final Object2IntOpenHashMap<ChunkId> countsByChunk = new Object2IntOpenHashMap<>();
     private final Set<ChunkId> deletableChunkIds = new HashSet<>();
     private final SetMultimap<ChunkId, ReportStream> fencedReplicas = HashMultimap.create();
@@ -32,6 +33,7 @@ final class UnknownReplicas {
     UnknownReplicas(LeaderScope scope, PendingDeletes deletes) {
         this.scope = scope;
         this.deletes = deletes;
+        this.retention = new SourceRetention(scope, deletes);
     }
 
     long getReplicaCount() {
@@ -63,8 +65,8 @@ final class UnknownReplicas {
     }
 
     /**
-     * Raises the file's chunk count above a chunk that a lost part of the log issued. A server holds one replica per chunk
-     * id, so it would refuse to create a new chunk with that index.
+     * Raises the file's chunk count above a chunk that a lost part of the log issued. A new chunk with that index
+     * would displace the lost chunk's replicas.
      */
     void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         if (file.hasEpochEnded(file.epoch()) && replicas.stream().anyMatch(this::isOfEarlierGeneration)) {
@@ -77,11 +79,14 @@ final class UnknownReplicas {
         }
     }
 
-    /** Deletes only replicas of earlier generations. The log may still issue a chunk id of the current one. */
+    /** Deletes only replicas of earlier generations. The log may still issue a chunk id of the current one. A source of a live chunk waits for that chunk's repair. */
     private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         List<TrackedReplica> obsoleteReplicas =
                 replicas.stream().filter(this::isOfEarlierGeneration).toList();
-        obsoleteReplicas.forEach(deletes::requestDelete);
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        obsoleteReplicas.stream()
+                .filter(replica -> file == null || !retention.isNeededSource(file, replica))
+                .forEach(deletes::requestDelete);
         if (obsoleteReplicas.isEmpty()) {
             deletableChunkIds.remove(chunkId);
         }

@@ -23,6 +23,11 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
         return report.getIsDuplicate();
     }
 
+    /** Returns whether the report shows that its server keeps duplicates. One of release 0.2.0 lets a copy replace the replica. */
+    public boolean isKeptWhenDisplaced() {
+        return report.hasDuplicates() || isDuplicate();
+    }
+
     /** Returns whether the replica had packets when it was reported. */
     public boolean hasData() {
         return getState() == ReplicaState.SEALED

@@ -91,7 +91,7 @@ final class NamespaceReader {
                     .addAllLocations(storage.getLocationReader().getLocations(file, chunkIndex))
                     .addAllPartialReplicas(storage.getLocationReader().listPartialReplicas(file, chunkIndex)));
         }
-        file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(chunk)));
+        file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(file, chunk)));
         return list.build();
     }
 
@@ -108,9 +108,11 @@ final class NamespaceReader {
         return page.setHasMore(tokens.hasNext()).build();
     }
 
-    private OpenChunk describeOpenChunk(AddChunk chunk) {
-        OpenChunk.Builder openChunk =
-                OpenChunk.newBuilder().setChunkIndex(chunk.getChunkIndex()).setPipelineId(chunk.getPipelineId());
+    private OpenChunk describeOpenChunk(FileInode file, AddChunk chunk) {
+        OpenChunk.Builder openChunk = OpenChunk.newBuilder()
+                .setChunkIndex(chunk.getChunkIndex())
+                .setPipelineId(chunk.getPipelineId())
+                .setVersion(file.isRecovering() ? file.epoch() - 1 : file.epoch());
         for (long storageId : chunk.getMemberStorageIdsList()) {
             ChunkServerRecord server = state.getChunkServers().findServer(storageId);
             openChunk.addMembers(ServerEndpoint.newBuilder()

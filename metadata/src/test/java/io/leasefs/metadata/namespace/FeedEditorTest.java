@@ -48,6 +48,17 @@ class FeedEditorTest {
                         .build());
     }
 
+    @Test
+    void keepsFileThatARestoreClosesEmpty() throws IOException {
+        claimFeed(Mode.START, PRIMARY_ID);
+        createFile("/gate/10");
+        driver.applyEdit(Edit.newBuilder().setRaiseGeneration(1));
+
+        finishRecovery("/gate/10", 0);
+
+        assertThat(driver.getState().getNamespace().getFileCount()).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"takeover", "recovery", "deletion", "permanent deletion", "append after expiry"})
     void recorderCannotResumeAfter(String cause) throws IOException {

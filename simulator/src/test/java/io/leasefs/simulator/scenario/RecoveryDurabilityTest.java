@@ -2,6 +2,7 @@ package io.leasefs.simulator.scenario;
 
 import static io.leasefs.simulator.scenario.Messages.ACKNOWLEDGEMENT;
 import static io.leasefs.simulator.scenario.Messages.APPEND;
+import static io.leasefs.simulator.scenario.Messages.FENCE;
 import static io.leasefs.simulator.scenario.Messages.SEAL;
 import static io.leasefs.simulator.scenario.Messages.matchDestination;
 import static io.leasefs.simulator.scenario.Messages.matchEdit;
@@ -256,6 +257,31 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(client.readFile(PATH)).isEqualTo(overlap.recording().getWrittenBytes());
     }
 
+    /** The leader decides the seal of the first chunk from a report that precedes the survivor's fence, and has all its bytes. */
+    @Test
+    void sealBehindLateFenceDoesNotCutOverlappingReplica() throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        OverlappingFlush flush = flushToOverlappingChunks(recording);
+        SimulatedChunkServer survivor = flush.survivor();
+        survivor.restartProcess();
+        runForSeconds(3);
+        network.dropMessages(matchRead(1));
+        MessageRule fences = network.holdMessages(FENCE.and(matchDestination(survivor)));
+        List<Envelope> seals = recordSends(SEAL.and(matchDestination(survivor)));
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
+        waitForElement(seals);
+        fences.removeRule();
+        runForSeconds(5);
+        pipeline.stream().filter(member -> !member.equals(survivor)).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        network.removeRules();
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
     @ParameterizedTest
     @EnumSource
     void waitsForOfflineDisksInsteadOfTrustingTheOnlyAnswer(ReplicaFault fault) throws IOException {
@@ -461,9 +487,30 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
                 .flatMap(member -> member.getDisks().stream())
                 .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
-        MessageRule seals = network.holdMessages(matchEdit(EditRequest::hasSealChunks));
-        MessageRule acknowledgements =
-                network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
+        OverlappingFlush flush = flushToOverlappingChunks(recording);
+        SimulatedChunkServer survivor = flush.survivor();
+        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
+        disk.setFailed(true);
+        survivor.restartProcess();
+        runForSeconds(5);
+        network.dropMessages(matchRead(1));
+        MessageRule copyReads = network.holdMessages(matchRead(0).and(matchSource(survivor)));
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        flush.tailAppend().removeRule();
+        runForSeconds(5);
+        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
+        List<SimulatedChunkServer> otherMembers =
+                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
+        return new OfflineOverlap(recording, survivor, disk, otherMembers, snapshots, copyReads);
+    }
+
+    /** {@code tailAppend} keeps the flush from the second chunk on {@code survivor}, which is a member of both chunks. */
+    private record OverlappingFlush(SimulatedChunkServer survivor, MessageRule tailAppend) {}
+
+    /** Crashes the writer during a flush that is in two chunks. */
+    private OverlappingFlush flushToOverlappingChunks(Recording recording) {
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks).and(matchSource(recording.getClient())));
+        network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
         List<Envelope> sentAppends = recordSends(APPEND);
         List<Envelope> deliveredAppends = recordDeliveries(APPEND);
         // The flush reaches all members of the first chunk, and the head and the middle of the second.
@@ -471,21 +518,9 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         var _ = recording.startFlush(1000);
         waitForMatch(tailAppend);
         var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
-        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
         cluster.runFor(Duration.ofMillis(20));
         recording.getClient().crashProcess();
-        disk.setFailed(true);
-        survivor.restartProcess();
-        runForSeconds(5);
-        network.dropMessages(matchRead(1));
-        MessageRule copyReads = network.holdMessages(matchRead(0).and(matchSource(survivor)));
-        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
-        List.of(seals, acknowledgements, tailAppend).forEach(MessageRule::removeRule);
-        runForSeconds(5);
-        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
-        List<SimulatedChunkServer> otherMembers =
-                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
-        return new OfflineOverlap(recording, survivor, disk, otherMembers, snapshots, copyReads);
+        return new OverlappingFlush(survivor, tailAppend);
     }
 
     /** Matches reads of the first 500,000 bytes if {@code chunkIndex} is 0, and of later ones otherwise. */

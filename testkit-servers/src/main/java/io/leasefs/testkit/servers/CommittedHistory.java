@@ -1,6 +1,7 @@
 package io.leasefs.testkit.servers;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
@@ -15,7 +16,7 @@ import java.util.function.BiConsumer;
 final class CommittedHistory {
     private final Scheduler scheduler;
     private final SimulatedLogGroup logGroup;
-    private final MetadataState state = MetadataState.createEmpty();
+    private MetadataState state = MetadataState.createEmpty();
     private BiConsumer<Edit, MetadataResponse> editObserver = (_, _) -> {};
 
     CommittedHistory(Scheduler scheduler, SimulatedLogGroup logGroup) {
@@ -26,6 +27,10 @@ final class CommittedHistory {
 
     MetadataState getState() {
         return state;
+    }
+
+    void restoreImage(ByteString image) throws IOException {
+        state = ImageReader.readImage(image.newInput());
     }
 
     /** Calls {@code observer} with each edit and its response, after the state has applied it. */

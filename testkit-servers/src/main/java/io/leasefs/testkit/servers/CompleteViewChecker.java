@@ -5,7 +5,6 @@ import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
@@ -49,7 +48,6 @@ final class CompleteViewChecker {
     }
 
     private final SimulatedServers cluster;
-    private final MetadataState committedState;
     private final Map<SimulatedProcess, DeliveredReports> reportsByProcess = new HashMap<>();
     private final Map<Long, Set<Long>> requiredStorageIdsByTerm = new HashMap<>();
     private final Map<Long, String> namesByStorageId = new HashMap<>();
@@ -59,7 +57,6 @@ final class CompleteViewChecker {
 
     CompleteViewChecker(SimulatedServers cluster) {
         this.cluster = cluster;
-        committedState = cluster.getCommittedState();
     }
 
     void startChecking() {
@@ -97,7 +94,8 @@ final class CompleteViewChecker {
 
     private Set<Long> listLiveStorageIds() {
         var storageIds = new TreeSet<Long>();
-        for (ChunkServerRecord server : committedState.getChunkServers().getServers()) {
+        for (ChunkServerRecord server :
+                cluster.getCommittedState().getChunkServers().getServers()) {
             namesByStorageId.put(server.getStorageId(), server.getName());
             if (!server.getIsDead()) {
                 storageIds.add(server.getStorageId());
@@ -147,7 +145,7 @@ final class CompleteViewChecker {
     }
 
     private void checkDeletion(DeliveredReports reports, Envelope envelope, DeleteReplica deletion) {
-        FileInode file = committedState.getNamespace().findFile(deletion.getFileId());
+        FileInode file = cluster.getCommittedState().getNamespace().findFile(deletion.getFileId());
         if (file == null) {
             return;
         }

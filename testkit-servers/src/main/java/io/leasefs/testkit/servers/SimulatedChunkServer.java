@@ -3,6 +3,7 @@ package io.leasefs.testkit.servers;
 import io.leasefs.chunkserver.ChunkServer;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
+import io.leasefs.chunkserver.replica.DiscardListener;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -42,6 +43,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
     private final Map<SimulatedHost, ReportedState> reportsByDestination = new HashMap<>();
     private Map<ChunkId, ReplicaState> reportedReplicas = Map.of();
     private long storageId;
+    private DiscardListener discardListener = DiscardListener.NONE;
 
     SimulatedChunkServer(Scheduler scheduler, SimulatedHost host, ChunkServerConfig config, ClusterOptions options) {
         super(host);
@@ -115,6 +117,10 @@ public final class SimulatedChunkServer extends SimulatedNode {
         }
     }
 
+    void setDiscardListener(DiscardListener listener) {
+        discardListener = listener;
+    }
+
     void recordReport(SimulatedHost destination, ReportMessage message) {
         ReportedState reported = reportsByDestination.compute(
                 destination, (_, previous) -> previous == null || message.hasHello() ? new ReportedState() : previous);
@@ -141,6 +147,10 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 config,
                 settings,
                 SimulatedCredentials.GRANT_SIGNER);
+        server.setDiscardListener((replica, keptExtent) -> {
+            storageId = server.getStorageId();
+            discardListener.onDiscard(replica, keptExtent);
+        });
         loop.execute(() -> server.start()
                 .whenCompleteAsync(
                         (_, error) -> {

@@ -115,6 +115,14 @@ public final class SimulatedLogGroup {
         return true;
     }
 
+    /** Gives every member {@code image} in place of its log, at a new index and term. All must be down. */
+    void restoreImage(ByteString image) {
+        proposals.clear();
+        leader = null;
+        commitEntry(new Entry(++term, null));
+        members.forEach(member -> member.restoreImage(getCommitIndex(), image));
+    }
+
     /** Checks that all members that have applied the whole log have the same state. */
     void checkMembersAgree() {
         members.forEach(SimulatedLogMember::writeImageIfCurrent);

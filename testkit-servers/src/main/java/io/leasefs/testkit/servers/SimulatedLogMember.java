@@ -125,6 +125,10 @@ public final class SimulatedLogMember {
         storedImage = state.image;
     }
 
+    void restoreImage(long index, ByteString image) {
+        restoreStoredState(new StoredState(index, new Image(index, image)));
+    }
+
     public long getStoredIndex() {
         return storedIndex;
     }

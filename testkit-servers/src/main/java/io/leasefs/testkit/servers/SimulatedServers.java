@@ -3,7 +3,9 @@ package io.leasefs.testkit.servers;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.ChunkServerConfig;
+import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.Edit;
@@ -21,6 +23,7 @@ import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedNode;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +39,7 @@ import java.util.stream.IntStream;
 /**
  * Production metadata and chunk servers in one simulation, for scripted scenarios and randomized runs. Simulated time
  * advances only within a call that waits. Queries such as {@link #getFile} read the committed state directly, so no
- * fault affects them. Every cluster checks P6 and the agreement of images while it runs.
+ * fault affects them. Every cluster checks P6, each deletion and cut of a replica, and the agreement of images while it runs.
  */
 public class SimulatedServers {
     /** The simulated time after which a wait without an explicit timeout fails. */
@@ -49,6 +52,7 @@ public class SimulatedServers {
     private final SimulatedNetwork network;
     private final SimulatedLogGroup logGroup;
     private final CommittedHistory history;
+    private final DiscardChecker discardChecker = new DiscardChecker(this);
     private final Map<SimulatedHost, SimulatedNode> nodesByHost = new LinkedHashMap<>();
     private final List<SimulatedMetadataServer> metadataServers = new ArrayList<>();
     private final List<SimulatedChunkServer> chunkServers = new ArrayList<>();
@@ -126,7 +130,9 @@ public class SimulatedServers {
                 getMetadataAddresses(),
                 List.of(),
                 options.storeType());
-        return addNode(chunkServers, new SimulatedChunkServer(scheduler, host, config, options));
+        var server = new SimulatedChunkServer(scheduler, host, config, options);
+        server.setDiscardListener((replica, keptExtent) -> discardChecker.checkDiscard(server, replica, keptExtent));
+        return addNode(chunkServers, server);
     }
 
     /** Returns the leader of the latest term, unless it has stepped down or crashed. */
@@ -186,7 +192,23 @@ public class SimulatedServers {
         logGroup.checkMembersAgree();
     }
 
-    /** Returns the state after the last committed edit. */
+    /** Returns the image that {@code admin backup} would store now. */
+    public ByteString takeBackup() throws IOException {
+        var output = ByteString.newOutput();
+        ImageWriter.writeImage(getCommittedState().takeBackupSnapshot(), output);
+        return output.toByteString();
+    }
+
+    /** Crashes all metadata servers, and starts them from {@code backup}. */
+    public void restoreBackup(ByteString backup) throws IOException {
+        metadataServers.forEach(SimulatedNode::crashProcess);
+        scheduler.writeTrace("FAULT restore a backup");
+        history.restoreImage(backup);
+        logGroup.restoreImage(backup);
+        metadataServers.forEach(SimulatedNode::startProcess);
+    }
+
+    /** Returns the state after the last committed edit. A restore replaces it. */
     public MetadataState getCommittedState() {
         return history.getState();
     }
@@ -262,6 +284,7 @@ public class SimulatedServers {
 
     public void startServers() {
         new CompleteViewChecker(this).startChecking();
+        discardChecker.startChecking();
         getServers().forEach(SimulatedNode::startProcess);
         waitUntil(() -> getCommittedState().getChunkServers().getServers().size() == chunkServers.size());
         runFor(Protocols.REPORT_HEARTBEAT_INTERVAL);

@@ -1,0 +1,236 @@
+package io.leasefs.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.testkit.MessageRewriter;
+import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A restore destroys no byte, so that backups can be restored in any order. */
+@ParameterizedClass
+@EnumSource(StoreType.class)
+class RestoreTest {
+    private static final String PATH = "/recording";
+    private static final int CHUNK_BYTES = ScenarioFixture.CHUNK_BYTES;
+
+    @Parameter
+    StoreType storeType;
+
+    private SimulatedCluster cluster;
+    private SimulatedClient client;
+    private SimulatedClient writerClient;
+    private SimulatedClient.BlockingWriter writer;
+    private byte[] writtenBytes = {};
+    private boolean areSealsLost;
+
+    @Test
+    void keepsSealedChunksBeyondTheLastFlush() throws IOException {
+        startRecording(1);
+        writeBytes(40 * CHUNK_BYTES);
+        runForSeconds(2);
+        assertThat(cluster.getFile(PATH).extents().getCount()).isPositive();
+        ByteString olderBackup = cluster.takeBackup();
+        writeBytes(40 * CHUNK_BYTES);
+        ByteString newerBackup = closeAndBackUp();
+
+        restoreBackup(olderBackup);
+        assertThat(client.readFile(PATH)).isEmpty();
+        restoreBackup(newerBackup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+        assertThat(cluster.isFullyReplicated(PATH)).isTrue();
+    }
+
+    @Test
+    void movesReplicaWithTheBytesThatARestoreCutOff() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString olderBackup = cluster.takeBackup();
+        writeBytes(40 * CHUNK_BYTES);
+        ByteString newerBackup = closeAndBackUp();
+
+        restoreBackup(olderBackup);
+        assertThat(client.readFile(PATH)).hasSize(1000);
+        replaceHolders(new ChunkId(cluster.getFile(PATH).id(), 0));
+        restoreBackup(newerBackup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void returningDisksDoNotDisplaceANewAppend() throws IOException {
+        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        writerClient.crashProcess();
+
+        lost.disks().forEach(disk -> disk.setFailed(false));
+        runForSeconds(5);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(writtenBytes.length);
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void writerContinuesInChunksOfALostAppend() throws IOException {
+        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        lost.disks().forEach(disk -> disk.setFailed(false));
+        runForSeconds(5);
+
+        flushBytes(50 * CHUNK_BYTES);
+        ByteString newBackup = closeAndBackUp();
+
+        restoreBackup(lost.backup());
+        assertThat(client.readFile(PATH)).isEqualTo(lost.bytes().toByteArray());
+        assertThat(getStatus().getStorage().getMissingChunkCount()).isZero();
+        assertThat(getStatus().getStorage().getIssuedCopyCount()).isZero();
+        restoreBackup(newBackup);
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void replicaOfALostAppendAnswersNoReadOfANewOne() throws IOException {
+        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
+        writerClient.crashProcess();
+        List<SimulatedDisk> newDisks = listDisks(1);
+        newDisks.forEach(disk -> disk.setFailed(true));
+        lost.disks().forEach(disk -> disk.setFailed(false));
+        runForSeconds(10);
+
+        var buffer = ByteBuffer.allocate(1000);
+        var read = reader.read(1000, buffer);
+        runForSeconds(1);
+        newDisks.forEach(disk -> disk.setFailed(false));
+
+        assertThat(cluster.waitForResult(read)).isEqualTo(1000);
+        assertThat(buffer.array()).isEqualTo(Arrays.copyOfRange(writtenBytes, 1000, 2000));
+    }
+
+    /** {@code backup} lists a file with {@code bytes}, whose replicas are on {@code disks}. */
+    private record LostAppend(ByteString backup, ByteString bytes, List<SimulatedDisk> disks) {}
+
+    /** Restores a backup from before an append while the disks of that append are offline, and appends other bytes. */
+    private LostAppend appendAfterRestoreWithOfflineDisks() throws IOException {
+        startCluster(1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withLayout(2, 3));
+        setFailed(listDisks(1), true);
+        writer = writerClient.createFile(PATH);
+        writeBytes(1000);
+        ByteString olderBackup = closeAndBackUp();
+        writer = writerClient.appendFile(PATH);
+        writeBytes(45 * CHUNK_BYTES);
+        var lost = new LostAppend(closeAndBackUp(), ByteString.copyFrom(writtenBytes), listDisks(0));
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        setFailed(listDisks(1), false);
+        setFailed(lost.disks(), true);
+
+        restoreBackup(olderBackup);
+        writerClient = cluster.createClient();
+        writer = writerClient.appendFile(PATH);
+        writtenBytes = Arrays.copyOf(writtenBytes, 1000);
+        flushBytes(2000);
+        return lost;
+    }
+
+    private void setFailed(List<SimulatedDisk> disks, boolean isFailed) {
+        disks.forEach(disk -> disk.setFailed(isFailed));
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        runForSeconds(5);
+    }
+
+    private List<SimulatedDisk> listDisks(int index) {
+        return cluster.getChunkServers().stream()
+                .map(server -> server.getDisks().get(index))
+                .toList();
+    }
+
+    /** Decommissions the holders of a chunk until repair has moved its replicas. */
+    private void replaceHolders(ChunkId chunkId) throws IOException {
+        List<SimulatedChunkServer> holders =
+                cluster.listSealedReplicaHolders(chunkId).stream().limit(3).toList();
+        for (SimulatedChunkServer holder : holders) {
+            runAdminCommand(AdminRequest.newBuilder()
+                    .setDecommissionServerName(holder.getHost().getName()));
+        }
+        cluster.waitUntil(
+                () -> cluster.listSealedReplicaHolders(chunkId).stream().noneMatch(holders::contains));
+    }
+
+    private void runAdminCommand(AdminRequest.Builder command) throws IOException {
+        cluster.waitForResult(client.getAsyncClient().runAdminCommand(command.build()));
+    }
+
+    private ClusterStatus getStatus() throws IOException {
+        return cluster.waitForResult(client.getAsyncClient().getClusterStatus());
+    }
+
+    private void startCluster(long seed, ClusterOptions options) {
+        cluster = SimulatedCluster.startCluster(seed, options.withStoreType(storeType));
+        cluster.getNetwork()
+                .rewriteMessages(delivery -> List.of(
+                        areSealsLost && delivery.message() instanceof ReportCommand command
+                                ? new MessageRewriter.Delivery(
+                                        command.toBuilder().clearSeals().build(), delivery.payload())
+                                : delivery));
+        writerClient = cluster.createClient();
+    }
+
+    private void startRecording(long seed) throws IOException {
+        startCluster(seed, ClusterOptions.DEFAULT);
+        writer = writerClient.createFile(PATH);
+    }
+
+    private void writeBytes(int byteCount) throws IOException {
+        byte[] bytes = cluster.generateBytes(byteCount);
+        writtenBytes = Bytes.concat(writtenBytes, bytes);
+        writer.writeBytes(bytes);
+    }
+
+    private void flushBytes(int byteCount) throws IOException {
+        writeBytes(byteCount);
+        writer.flushBytes();
+    }
+
+    private ByteString closeAndBackUp() throws IOException {
+        writer.closeFile();
+        runForSeconds(2);
+        return cluster.takeBackup();
+    }
+
+    /** Returns once the recoveries have ended, and repair has had time to act. */
+    private void restoreBackup(ByteString backup) throws IOException {
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        cluster.restoreBackup(backup);
+        areSealsLost = false;
+        cluster.waitUntil(
+                () -> !cluster.getCommittedState().getMaintenance().getNeedsGeneration()
+                        && cluster.listFiles().stream().noneMatch(FileInode::isOpen),
+                Duration.ofMinutes(1));
+        runForSeconds(15);
+        client = cluster.createClient();
+    }
+
+    private void runForSeconds(long seconds) {
+        cluster.runFor(Duration.ofSeconds(seconds));
+    }
+}
