@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,11 +25,13 @@ import picocli.CommandLine.Parameters;
         name = "get",
         description = "Copy a file or tree out of LeaseFS. A failed copy leaves the local file as it was.")
 public final class GetCommand extends ClientCommand {
+    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/std(out|err)|(/dev|/proc/\\w+)/fd/\\d+");
+
     @Parameters(index = "0", paramLabel = "PATH", description = "The file. An open one ends at its last flush.")
     FilePath path;
 
     @Parameters(index = "1", paramLabel = "LOCAL", description = "The local file, its directory, or - for stdout.")
-    Path localPath;
+    String localName;
 
     @Option(
             names = {"-r", "--recursive"},
@@ -43,20 +46,27 @@ public final class GetCommand extends ClientCommand {
 
     @Override
     protected void validateOptions() {
-        if (isRecursive && localPath.toString().equals("-")) {
+        if (localName.isEmpty()) {
+            throw createUsageError("LOCAL must not be empty");
+        }
+        if (isRecursive && localName.equals("-")) {
             throw createUsageError("--recursive cannot write to stdout");
         }
     }
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
+        Path localPath = Path.of(localName);
         Path localFile = Files.isDirectory(localPath) ? localPath.resolve(path.getName()) : localPath;
         if (isRecursive && Listings.isDirectory(client, path.toString())) {
             copyTree(client, localFile);
             return;
         }
+        if (localName.endsWith("/") && !Files.isDirectory(localPath)) {
+            throw new IOException(localName + ": Not a directory");
+        }
         try (LeaseFsInputStream input = prefixOption.openFile(client, path.toString())) {
-            if (localPath.toString().equals("-")) {
+            if (localName.equals("-")) {
                 copier.copyWithProgress(input, stdout, input.getKnownLength());
             } else {
                 copier.runWithProgress(input.getKnownLength(), () -> writeFile(input, localFile));
@@ -74,10 +84,14 @@ public final class GetCommand extends ClientCommand {
         int prefixLength = path.isRoot() ? 0 : path.toString().length();
         copier.runWithProgress(totalBytes.get(), () -> {
             try (var copies = new ParallelCopies(this::reportFailure)) {
-                new Listings(client, false, this::reportFailure).visitTree(path.toString(), entry -> {
+                new Listings(client, false, this::reportFailure, true).visitTree(path.toString(), entry -> {
                     Path localFile = Path.of(localDirectory + entry.path().substring(prefixLength));
                     if (entry.isDirectory()) {
-                        Files.createDirectories(localFile);
+                        try {
+                            Files.createDirectories(localFile);
+                        } catch (IOException error) {
+                            copies.reportFailure(entry.path(), error);
+                        }
                     } else {
                         copies.startCopy(entry.path(), entry.length(), () -> {
                             try (LeaseFsInputStream input = prefixOption.openFile(client, entry.path())) {
@@ -93,6 +107,11 @@ public final class GetCommand extends ClientCommand {
     private void writeFile(LeaseFsInputStream input, Path localFile) throws IOException {
         if (!Files.exists(localFile)) {
             replaceFile(input, localFile.toAbsolutePath());
+        } else if (DESCRIPTOR_PATH.matcher(localFile.toString()).matches()) {
+            // The caller keeps writing to this descriptor, so its file must be neither replaced nor truncated.
+            try (OutputStream output = Files.newOutputStream(localFile, StandardOpenOption.APPEND)) {
+                copier.copyBytes(input, output);
+            }
         } else if (Files.isRegularFile(localFile)) {
             replaceFile(input, localFile.toRealPath());
         } else {

@@ -5,8 +5,10 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -20,8 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failureListener gets an error for each subdirectory that a traversal skips, because a rename has made its path
  *     longer than a request allows
+ * @param isMissingDirectoryFailure whether it also gets one for each subdirectory that disappears during the traversal
  */
-record Listings(LeaseFsClient client, boolean includeHealth, Consumer<IOException> failureListener) {
+record Listings(
+        LeaseFsClient client,
+        boolean includeHealth,
+        Consumer<IOException> failureListener,
+        boolean isMissingDirectoryFailure) {
+    Listings(LeaseFsClient client, boolean includeHealth, Consumer<IOException> failureListener) {
+        this(client, includeHealth, failureListener, false);
+    }
+
     interface EntryVisitor {
         void visitEntry(FileStatus entry) throws IOException;
     }
@@ -66,7 +77,10 @@ record Listings(LeaseFsClient client, boolean includeHealth, Consumer<IOExceptio
                 if (levels.size() == 1) {
                     throw error;
                 }
-                // The directory was deleted or renamed after its parent's page was read.
+                if (isMissingDirectoryFailure) {
+                    failureListener.accept(new IOException(
+                            "skipped the rest of %s, which was moved or deleted meanwhile".formatted(level.path)));
+                }
                 levels.pop();
                 continue;
             }
@@ -112,6 +126,9 @@ record Listings(LeaseFsClient client, boolean includeHealth, Consumer<IOExceptio
         FileStatus readEntry() throws IOException {
             if (!entries.hasNext() && hasMorePages) {
                 ListingPage page = client.listDirectoryPage(path, lastName, 0, includeHealth);
+                if (!page.isDirectory() && !lastName.isEmpty()) {
+                    throw LeaseFsException.create(ErrorCode.NOT_FOUND, "a file has replaced the directory %s", path);
+                }
                 entries = page.entries().iterator();
                 hasMorePages = page.hasMore();
             }

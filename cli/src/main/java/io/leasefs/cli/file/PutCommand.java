@@ -48,6 +48,13 @@ public final class PutCommand extends ClientCommand {
     StreamCopier copier;
 
     @Override
+    protected void validateOptions() {
+        if (localPath.toString().isEmpty()) {
+            throw createUsageError("LOCAL must not be empty");
+        }
+    }
+
+    @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         if (localPath.toString().equals("-")) {
             if (target.hasTrailingSlash()) {
@@ -84,6 +91,10 @@ public final class PutCommand extends ClientCommand {
             try (var copies = new ParallelCopies(this::reportFailure)) {
                 visitLocalTree(
                         (file, attributes) -> copies.startCopy(file.toString(), attributes.size(), () -> {
+                            // Decoding replaces invalid bytes, so several names could become one.
+                            if (!Path.of(file.toString()).equals(file)) {
+                                throw new IOException("its name is not UTF-8");
+                            }
                             String filePath = path + "/" + localPath.relativize(file);
                             if (attributes.isDirectory()) {
                                 client.createDirectory(filePath, true);

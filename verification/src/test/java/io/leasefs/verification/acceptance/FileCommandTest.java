@@ -58,6 +58,68 @@ class FileCommandTest {
     }
 
     @Test
+    void putRefusesNamesThatAreNotUtf8() throws Exception {
+        runScript("mkdir names; touch names/$'caf\\xe8' names/$'caf\\xe9' names/tea; leasefs put -r -f names /names")
+                .assertFailure("its name is not UTF-8");
+
+        assertThat(cluster.client().listDirectory("/names")).hasSize(1);
+    }
+
+    @Test
+    void putFailsWithClosedStdin() throws Exception {
+        runScript("leasefs put - /closed-stdin <&-").assertFailure("Bad file descriptor");
+    }
+
+    @Test
+    void getWritesOnlyWhereItWasTold() throws Exception {
+        cluster.client().createDirectory("/empty-target", true);
+        runScript("leasefs get /sample exports/").assertFailure("Not a directory");
+        assertThat(runScript("leasefs get -r /empty-target ''").exitCode()).isEqualTo(2);
+        runScript("{ printf a; leasefs get /sample /dev/stdout; printf b; } >> out")
+                .assertSuccess();
+
+        assertThat(localDirectory.resolve("out")).hasSize(LENGTH + 2);
+    }
+
+    @Test
+    void getCopiesTheOtherDirectoriesBesideOneThatCannotBeCreated() throws Exception {
+        cluster.client().createDirectory("/blocked/a", true);
+        cluster.client().createDirectory("/blocked/b", true);
+
+        runScript("mkdir blocked; touch blocked/a; leasefs get -r /blocked .").assertFailure("cannot copy /blocked/a");
+
+        assertThat(localDirectory.resolve("blocked/b")).isDirectory();
+    }
+
+    @Test
+    void getFailsIfDirectoryIsRenamedDuringTheCopy() throws Exception {
+        // Opening a pipe blocks a copy. With 16 large copies blocked, the traversal waits before it lists /moving/z.
+        for (int index = 0; index < 17; index++) {
+            cluster.writeFile("/moving/a" + index, CONTENT, 1 << 20);
+        }
+        cluster.client().createDirectory("/moving/0", true);
+        cluster.writeFile("/moving/z/file", CONTENT, 1);
+
+        runScript("""
+                mkdir moving; mkfifo moving/a{0..16}
+                leasefs get -r -q /moving . &
+                copy=$!
+                until [[ -d moving/0 ]]; do sleep 0.05; done
+                leasefs mv /moving/z /moving/1
+                for pipe in moving/a*; do cat $pipe >/dev/null & done
+                wait $copy""").assertFailure("skipped the rest of /moving/z");
+    }
+
+    private CommandResult runScript(String script) throws Exception {
+        ProcessBuilder builder = commands.createProcessBuilder().directory(localDirectory.toFile());
+        return commands.runCommand(builder.command(
+                "bash",
+                "-c",
+                "leasefs() { \"$0\" \"$@\"; }; " + script,
+                builder.command().getFirst()));
+    }
+
+    @Test
     void putIsInvisibleUntilItEndsAndReportsProgress() throws Exception {
         cluster.client().createDirectory("/atomic", false);
         RunningCommand finishedPut = commands.startCommand("put", "-", "/atomic/finished");
