@@ -4,8 +4,9 @@
 
 **Cause.** Without `empty_moov`, the moov box lists the first samples by absolute offset. The inserted index shifted them.
 
-**Fix.** A file whose moov box lists chunk offsets is not indexed. `?indexed` sends it unchanged, and `start` gets status 400.
+**Fix.** `?indexed` sends such a file unchanged. `start` sends its header with empty sample tables, or the whole file if the time lies
+within those samples. A first fix refused `start`, which would have narrowed the documented condition.
 
 **Cost.** A browser starts such a file more slowly.
 
-**Test.** `Mp4IndexerTest.refusesFileWhoseMovieBoxListsSamples` failed before.
+**Test.** `FollowTest.rewrittenMp4HasEveryFrameIfItsHeaderListsSamples` failed before.

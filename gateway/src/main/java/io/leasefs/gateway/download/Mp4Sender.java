@@ -1,5 +1,6 @@
 package io.leasefs.gateway.download;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.gateway.mp4.Mp4Index;
 import io.leasefs.gateway.mp4.Mp4Indexer;
@@ -43,7 +44,7 @@ final class Mp4Sender {
             return false;
         }
         long length = input.resolveLength();
-        if (indexer.findIndex(input.getFileId(), length, input::read).isEmpty()) {
+        if (findInsertableIndex(input, length).isEmpty()) {
             return false;
         }
         redirectToIndexedForm(exchange, length);
@@ -62,7 +63,7 @@ final class Mp4Sender {
             return;
         }
         Validators validators = RangeSender.getValidators(input, length);
-        Optional<Mp4Index> index = indexer.findIndex(input.getFileId(), length, input::read);
+        Optional<Mp4Index> index = findInsertableIndex(input, length);
         if (index.isEmpty()) {
             RangeSender.sendContent(exchange, contentType, length, validators, RangeSender.openFile(input));
             return;
@@ -86,12 +87,22 @@ final class Mp4Sender {
                 .orElseThrow(
                         () -> new HttpStatusException(
                                 HttpStatus.BAD_REQUEST_400,
-                                "query parameter \"start\" requires a fragmented MP4 with empty_moov, default_base_moof and a flushed header"));
+                                "query parameter \"start\" requires a fragmented MP4 with default_base_moof and a flushed header"));
         if (!new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
+            long startOffset = index.findOffset(startSeconds);
+            ByteString headerEnd = startOffset == index.getHeaderLength() ? ByteString.EMPTY : index.getEmptiedMovie();
             var content = new SplicedFile(
-                    input, index.getHeaderLength(), ByteBuffer.allocate(0), index.findOffset(startSeconds), 0);
+                    input,
+                    index.getHeaderLength() - headerEnd.size(),
+                    headerEnd.asReadOnlyByteBuffer(),
+                    startOffset,
+                    0);
             followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
         }
+    }
+
+    private Optional<Mp4Index> findInsertableIndex(LeaseFsInputStream input, long length) throws IOException {
+        return indexer.findIndex(input.getFileId(), length, input::read).filter(index -> !index.hasSamplesInHeader());
     }
 
     /** The index grows with the file and shifts every offset, so all requests of a player must name one length. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.leasefs.gateway.mp4.Mp4Boxes.Header;
 import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import io.leasefs.gateway.mp4.Mp4Index.Fragment;
@@ -59,8 +60,10 @@ final class FragmentScanner {
                 break;
             }
             if (header.type().equals("moov")) {
-                List<Mp4Track> tracks = Mp4Track.parseMovie(getPayload(offset, header, ByteBuffer.allocate(0)));
-                return new Mp4Index(tracks, offset + header.boxBytes(), ImmutableList.of());
+                ByteBuffer moov = getPayload(offset, header, ByteBuffer.allocate(0));
+                List<Mp4Track> tracks = Mp4Track.parseMovie(moov);
+                ByteString emptiedMovie = Mp4Track.removeSamples(moov) ? ByteString.copyFrom(moov) : ByteString.EMPTY;
+                return new Mp4Index(tracks, offset + header.boxBytes(), emptiedMovie, ImmutableList.of());
             }
             offset += header.boxBytes();
         }
@@ -81,7 +84,7 @@ final class FragmentScanner {
             }
             offset = step.endOffset();
         }
-        return new Mp4Index(index.getTracks(), index.getHeaderLength(), fragments.build());
+        return new Mp4Index(index.getTracks(), index.getHeaderLength(), index.getEmptiedMovie(), fragments.build());
     }
 
     private void scanPartsInParallel(List<Mp4Track> tracks, long startOffset) {

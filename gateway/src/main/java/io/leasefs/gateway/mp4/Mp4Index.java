@@ -3,6 +3,7 @@ package io.leasefs.gateway.mp4;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import io.leasefs.gateway.mp4.Mp4Track.Samples;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,9 +20,11 @@ public final class Mp4Index {
 
     private final List<Mp4Track> tracks;
     private final long headerLength;
+    private final ByteString emptiedMovie;
     private final ImmutableList<Fragment> fragments;
 
-    Mp4Index(List<Mp4Track> tracks, long headerLength, ImmutableList<Fragment> fragments) {
+    Mp4Index(List<Mp4Track> tracks, long headerLength, ByteString emptiedMovie, ImmutableList<Fragment> fragments) {
+        this.emptiedMovie = emptiedMovie;
         this.tracks = tracks;
         this.headerLength = headerLength;
         this.fragments = fragments;
@@ -30,6 +33,16 @@ public final class Mp4Index {
     /** Returns the offset after the moov box. */
     public long getHeaderLength() {
         return headerLength;
+    }
+
+    /** Returns whether the moov box lists samples. Their offsets are absolute, so no box may be inserted before them. */
+    public boolean hasSamplesInHeader() {
+        return !emptiedMovie.isEmpty();
+    }
+
+    /** Returns the bytes that replace the end of the header if its samples are omitted. They are empty without samples. */
+    public ByteString getEmptiedMovie() {
+        return emptiedMovie;
     }
 
     /** Returns the offset after the last fragment. */
@@ -71,6 +84,7 @@ public final class Mp4Index {
         return new Mp4Index(
                 tracks,
                 headerLength,
+                emptiedMovie,
                 fragments.stream()
                         .takeWhile(fragment -> fragment.endOffset() <= length)
                         .collect(ImmutableList.toImmutableList()));

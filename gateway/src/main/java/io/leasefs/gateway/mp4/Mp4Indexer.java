@@ -28,7 +28,8 @@ public final class Mp4Indexer {
     private final Cache<Long, Mp4Index> indexesByFileId = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_FRAGMENT_COUNT)
-            .weigher((Long _, Mp4Index index) -> 10 + index.getFragments().size())
+            .weigher((Long _, Mp4Index index) ->
+                    10 + index.getFragments().size() + index.getEmptiedMovie().size() / 160)
             .build();
 
     /** Requests for one file take turns, so that all but the first find its index in the cache. */

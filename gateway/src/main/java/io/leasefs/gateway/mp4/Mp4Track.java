@@ -6,7 +6,6 @@ import static io.leasefs.gateway.mp4.Mp4Boxes.getUnsignedInt;
 import static io.leasefs.gateway.mp4.Mp4Boxes.hasLongFields;
 import static io.leasefs.gateway.mp4.Mp4Boxes.listChildren;
 
-import com.google.common.collect.Iterables;
 import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One track of a fragmented MP4 file. Times are in its timescale. */
 record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampleFlags) {
+    private static final List<String> SAMPLE_TABLE_TYPES =
+            List.of("stts", "ctts", "stss", "stsc", "stsz", "stco", "co64");
     private static final int MAX_TRACK_COUNT = 16;
     private static final long VIDEO_HANDLER = 0x76696465;
     private static final long SAMPLE_IS_NOT_SYNC = 0x10000;
@@ -46,7 +47,6 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
         var tracks = new ArrayList<Mp4Track>();
         int videoTrackCount = 0;
         for (ByteBuffer trak : traks) {
-            checkNoSamples(getChild(trak, "mdia"));
             boolean isVideo = getUnsignedInt(getChild(getChild(trak, "mdia"), "hdlr"), 8) == VIDEO_HANDLER;
             tracks.add(isVideo ? videoTrackCount++ : tracks.size(), parseTrack(trak, getChild(moov, "mvex")));
         }
@@ -56,17 +56,23 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
         return tracks;
     }
 
-    /** The moov box gives absolute offsets for its own samples, which an inserted or omitted box would shift. */
-    private static void checkNoSamples(ByteBuffer mdia) throws UnindexableException {
-        for (ByteBuffer minf : listChildren(mdia, "minf")) {
-            for (ByteBuffer stbl : listChildren(minf, "stbl")) {
-                for (ByteBuffer offsets : Iterables.concat(listChildren(stbl, "stco"), listChildren(stbl, "co64"))) {
-                    if (getUnsignedInt(offsets, 4) > 0) {
-                        throw new UnindexableException("the moov box lists samples");
+    /** Empties the sample tables in {@code moov}, without changing any box's size. Returns whether they listed a sample. */
+    static boolean removeSamples(ByteBuffer moov) throws UnindexableException {
+        boolean hadSamples = false;
+        for (ByteBuffer trak : listChildren(moov, "trak")) {
+            for (ByteBuffer minf : listChildren(getChild(trak, "mdia"), "minf")) {
+                for (ByteBuffer stbl : listChildren(minf, "stbl")) {
+                    for (String type : SAMPLE_TABLE_TYPES) {
+                        for (ByteBuffer table : listChildren(stbl, type)) {
+                            int countOffset = type.equals("stsz") ? 8 : 4;
+                            hadSamples |= getUnsignedInt(table, countOffset) > 0;
+                            table.putInt(countOffset, 0);
+                        }
                     }
                 }
             }
         }
+        return hadSamples;
     }
 
     private static Mp4Track parseTrack(ByteBuffer trak, ByteBuffer mvex) throws UnindexableException {

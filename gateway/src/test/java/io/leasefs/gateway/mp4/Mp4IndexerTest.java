@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import io.leasefs.testkit.Clips;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -118,17 +117,6 @@ class Mp4IndexerTest {
         for (FutureTask<Optional<Mp4Index>> result : results) {
             assertThat(result.get().orElseThrow().getFragments()).hasSize(5);
         }
-    }
-
-    @Test
-    void refusesFileWhoseMovieBoxListsSamples() throws Exception {
-        String options = Clips.H264_AND_AAC + " -f mp4 -movflags frag_keyframe+default_base_moof";
-        byte[] clip = Clips.encodeClip(3, options);
-        byte[] clipWithEmptyMovie = Clips.encodeClip(3, options + "+empty_moov");
-
-        assertThat(findIndex(new Mp4Indexer(), clip, clip.length)).isEmpty();
-        assertThat(findIndex(new Mp4Indexer(), clipWithEmptyMovie, clipWithEmptyMovie.length))
-                .isPresent();
     }
 
     private static Optional<Mp4Index> findIndex(Mp4Indexer indexer, byte[] file, int length) throws IOException {
