@@ -1,5 +1,7 @@
 package io.leasefs.metadata.namespace;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,9 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class InodeTable {
     private static final int PAGE_SHIFT = 6;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+    private static final long PAGE_BYTES = 320;
+    private static final long CHUNK_BYTES = 12;
 
     private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
     private long snapshotCount;
+    private long inodeBytes;
+
+    /** Estimates the heap of the inodes with their names, chunks and locations. */
+    long getEstimatedHeapBytes() {
+        return inodeBytes + PAGE_BYTES * pages.size();
+    }
+
+    private static long estimateHeapBytes(Inode inode) {
+        return Namespace.estimateHeapBytes(1, inode.name().length())
+                + (inode instanceof FileInode file ? CHUNK_BYTES * file.chunkCount() : 0);
+    }
 
     @Nullable
     Inode findInode(long id) {
@@ -32,15 +47,18 @@ final class InodeTable {
 
     void putInode(Inode inode) {
         Page page = getWritablePage(inode.id());
-        if (page.inodes[getSlot(inode.id())] == null) {
+        Inode previous = page.inodes[getSlot(inode.id())];
+        if (previous == null) {
             page.inodeCount++;
         }
+        inodeBytes += estimateHeapBytes(inode) - (previous == null ? 0 : estimateHeapBytes(previous));
         page.inodes[getSlot(inode.id())] = inode;
     }
 
     /** Removes an inode that is present. */
     void removeInode(long id) {
         Page page = getWritablePage(id);
+        inodeBytes -= estimateHeapBytes(requireNonNull(page.inodes[getSlot(id)]));
         page.inodes[getSlot(id)] = null;
         if (--page.inodeCount == 0) {
             pages.remove(page.number);

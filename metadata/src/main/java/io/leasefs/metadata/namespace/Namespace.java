@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,19 +160,41 @@ public final class Namespace {
         throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
     }
 
-    /** Returns the path of an inode for messages, or a description if it has no path. */
+    /**
+     * Returns the path of an inode for messages, or a description if it has no path. Renames can make a path arbitrarily
+     * long, so "..." replaces its directories beyond {@link FilePath#MAX_PATH_BYTES}. That result is no valid path either.
+     */
     public String describeInode(Inode inode) {
         var names = new ArrayDeque<String>();
+        int length = 0;
+        boolean isShortened = false;
         Inode ancestor = inode;
         while (ancestor.parentId() > 0) {
             names.addFirst(ancestor.name());
+            length += ancestor.name().length() + 1;
+            while (length - names.getLast().length() - 1 > FilePath.MAX_PATH_BYTES) {
+                length -= names.removeLast().length() + 1;
+                isShortened = true;
+            }
             ancestor = getInode(ancestor.parentId());
+        }
+        if (isShortened) {
+            names.addAll(List.of("...", inode.name()));
         }
         if (ancestor.parentId() == Inode.TRASH_PARENT_ID) {
             names.addFirst(ancestor.name());
             return String.join("/", names) + " (in the trash)";
         }
         return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
+    }
+
+    public long getEstimatedHeapBytes() {
+        return inodes.getEstimatedHeapBytes();
+    }
+
+    /** Estimates the heap of inodes without chunks, whose names have {@code nameLength} characters in total. */
+    public static long estimateHeapBytes(int inodeCount, int nameLength) {
+        return 280L * inodeCount + 3L * nameLength;
     }
 
     public long getFileCount() {

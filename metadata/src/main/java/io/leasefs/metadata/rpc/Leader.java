@@ -38,6 +38,7 @@ public final class Leader implements LeaderContext {
     private final SessionMonitor sessionMonitor;
     private final LifecycleManager lifecycle;
     private final RequestHandler requestHandler;
+    private final NamespaceBudget namespaceBudget;
     private boolean isReclaimInFlight;
 
     public Leader(
@@ -62,6 +63,8 @@ public final class Leader implements LeaderContext {
                 settings,
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
+        namespaceBudget =
+                new NamespaceBudget(state.getNamespace(), Runtime.getRuntime().maxMemory());
         requestHandler =
                 new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
     }
@@ -79,7 +82,10 @@ public final class Leader implements LeaderContext {
     }
 
     public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
-        requestHandler.handleRequest(connection, request, callback);
+        namespaceBudget.admitRequest(
+                request,
+                callback,
+                admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
     }
 
     /** Returns whether this leader's state may lack committed edits, in which case it serves only an operator. */
@@ -89,6 +95,7 @@ public final class Leader implements LeaderContext {
 
     public void describeLifecycle(ClusterStatus.Builder status) {
         lifecycle.describeLifecycle(status);
+        namespaceBudget.addAlerts(status);
     }
 
     /** Calls back with a success once the applied state is known to hold every committed edit. */
