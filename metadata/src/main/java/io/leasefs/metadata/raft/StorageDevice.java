@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft;
 
+import io.leasefs.metadata.raft.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +12,10 @@ public interface StorageDevice {
 
     default void syncLogSegment(FileChannel channel) throws IOException {
         channel.force(false);
+    }
+
+    default void writeTermFile(Path file, byte[] payload) throws IOException {
+        DurableFiles.writeChecksummedFile(file, payload);
     }
 
     /** Frees space that was set aside for a full disk, and returns whether there was any. */

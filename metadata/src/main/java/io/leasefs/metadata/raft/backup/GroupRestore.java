@@ -9,6 +9,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.raft.storage.MetadataDirectory;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.PeerChannel;
+import io.leasefs.metadata.raft.transport.PeerIdentities;
 import io.leasefs.metadata.raft.transport.PeerResponse;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeRequest;
@@ -30,7 +31,7 @@ public final class GroupRestore {
             MetadataNodeConfig config, Function<String, ManagedChannel> channelFactory, FrozenImage image)
             throws IOException {
         for (String address : config.memberAddresses()) {
-            if (hasLog(address, channelFactory.apply(address))) {
+            if (hasLog(address, channelFactory)) {
                 throw new IOException(("metadata server %s is running and holds metadata. A running group refills an"
                                 + " empty server by itself. To replace its metadata, stop all of its servers first.")
                         .formatted(address));
@@ -51,8 +52,8 @@ public final class GroupRestore {
         }
     }
 
-    private static boolean hasLog(String address, ManagedChannel channel) throws IOException {
-        var peer = new PeerChannel(channel, new RestartTracker());
+    private static boolean hasLog(String address, Function<String, ManagedChannel> channelFactory) throws IOException {
+        var peer = new PeerChannel(address, channelFactory, new RestartTracker(), new PeerIdentities());
         try {
             PeerResponse response = peer.sendRequest(ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
                     .join();

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.base.Throwables;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.raft.RaftSettings;
+import io.leasefs.metadata.raft.transport.WrongMemberException;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.protocol.Memberships;
@@ -186,6 +187,10 @@ final class GroupAdministrator {
         try {
             response = transport.probePeer(peer).join();
         } catch (CompletionException error) {
+            if (error.getCause() instanceof WrongMemberException cause) {
+                throw LeaseFsException.create(
+                        INVALID_ARGUMENT, "%s. Name each server as in its `address` setting", cause.getMessage());
+            }
             throw LeaseFsException.create(
                     UNAVAILABLE,
                     "metadata server %s does not answer: %s",

@@ -77,10 +77,11 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /**
      * A leader serves only after it has applied its whole log, so a member that has just restarted delays its candidacy
-     * in favor of the others.
+     * in favor of the others. So does a member whose vote may still elect a leader.
      */
     boolean isCandidacyDeferred() {
-        return hasBacklog() && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS;
+        return node.isSupportingCandidate()
+                || (hasBacklog() && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
     }
 
     private boolean hasBacklog() {

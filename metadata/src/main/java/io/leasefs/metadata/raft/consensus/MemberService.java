@@ -51,9 +51,11 @@ final class MemberService implements AutoCloseable {
     private final ExecutorService appendExecutor;
     // An image installation holds its thread until the download ends.
     private final ExecutorService imageExecutor;
+    private final String address;
     private volatile @Nullable RaftMember member;
 
     MemberService(MemberContext context) {
+        address = context.address();
         consensusExecutor = createBoundedExecutor(2, context.createThreadFactory("raft-request"));
         appendExecutor = createBoundedExecutor(1, context.createThreadFactory("raft-append"));
         imageExecutor = new ThreadPoolExecutor(
@@ -100,10 +102,14 @@ final class MemberService implements AutoCloseable {
             return;
         }
         target.getRestartTracker().recordRequest(message);
-        var reply = new RpcRequestClosure(new ReplyContext(observer, target.getRestartTracker()));
+        var reply = new RpcRequestClosure(new ReplyContext(observer, target.getRestartTracker(), address));
         try {
             Message request = MemberMessages.decodeMessage(message);
-            selectExecutor(request).execute(() -> serveRequest(target, request, reply));
+            if (MemberMessages.isAddressedTo(message, request, address)) {
+                selectExecutor(request).execute(() -> serveRequest(target, request, reply));
+            } else {
+                reply.sendResponse(createRefusal("the request is not meant for metadata server " + address));
+            }
         } catch (IOException | RejectedExecutionException e) {
             reply.run(new Status(RaftError.EREQUEST, "%s", e.getMessage()));
         }
@@ -172,10 +178,12 @@ final class MemberService implements AutoCloseable {
             case RequestVoteRequest preVote -> answerPreVote(node, member.getArbiter(), preVote);
             case TimeoutNowRequest timeoutNow -> node.handleTimeoutNowRequest(timeoutNow, reply);
             case GetFileRequest getFile -> {
-                if (getFile.getOffset() == 0 && getFile.getFilename().equals(ImageStore.IMAGE_FILE)) {
+                Message response = FileService.getInstance().handleGetFile(getFile, reply);
+                if (MemberMessages.isDiskError(response)
+                        || (getFile.getOffset() == 0 && getFile.getFilename().equals(ImageStore.IMAGE_FILE))) {
                     member.requestImageVerification();
                 }
-                yield FileService.getInstance().handleGetFile(getFile, reply);
+                yield response;
             }
             case ReadIndexRequest readIndex -> {
                 node.handleReadIndexRequest(readIndex, new ReadIndexReply(reply));
@@ -220,12 +228,12 @@ final class MemberService implements AutoCloseable {
         }
     }
 
-    private record ReplyContext(StreamObserver<MemberMessage> observer, RestartTracker restartTracker)
+    private record ReplyContext(StreamObserver<MemberMessage> observer, RestartTracker restartTracker, String address)
             implements RpcContext {
         @Override
         public void sendResponse(Object response) {
             try {
-                observer.onNext(restartTracker.encodeMessage((Message) response));
+                observer.onNext(restartTracker.encodeMessage((Message) response, address));
                 observer.onCompleted();
             } catch (RejectedExecutionException _) {
                 // The network is closed. After an exception JRaft would never count an image installation as finished.
@@ -239,7 +247,8 @@ final class MemberService implements AutoCloseable {
 
         @Override
         public String getRemoteAddress() {
-            throw new UnsupportedOperationException("only JRaft's own request processors need the address");
+            // JRaft only logs it.
+            return "another member";
         }
     }
 }

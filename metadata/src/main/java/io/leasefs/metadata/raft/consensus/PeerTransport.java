@@ -1,10 +1,16 @@
 package io.leasefs.metadata.raft.consensus;
 
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.MemberContext;
+import io.leasefs.metadata.raft.jraft.ElectionBackoff;
+import io.leasefs.metadata.raft.transport.MemberMessages;
 import io.leasefs.metadata.raft.transport.PeerChannel;
+import io.leasefs.metadata.raft.transport.PeerIdentities;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
@@ -43,7 +49,8 @@ final class PeerTransport implements AutoCloseable {
         this.quorumFilter = quorumFilter;
         this.arbiter = arbiter;
         this.gate = gate;
-        channelFactory = address -> new PeerChannel(context.channelFactory().apply(address), restartTracker);
+        var identities = new PeerIdentities();
+        channelFactory = address -> new PeerChannel(address, context.channelFactory(), restartTracker, identities);
     }
 
     /** Withholds this member's pre-votes while {@code condition} holds. */
@@ -90,14 +97,36 @@ final class PeerTransport implements AutoCloseable {
             return CompletableFuture.failedFuture(new IOException("the vote gate forbids this candidacy"));
         }
         if (request instanceof RequestVoteRequest vote && vote.getPreVote() && isCandidacyDeferred.getAsBoolean()) {
-            return CompletableFuture.failedFuture(new IOException("this member is still applying its log"));
+            return CompletableFuture.failedFuture(new IOException("this member defers its candidacy"));
         }
         if (request instanceof RequestVoteRequest vote
                 && vote.getPreVote()
                 && !arbiter.tryStartCandidacy(vote.getServerId(), LogPosition.fromCandidate(vote), System.nanoTime())) {
             return CompletableFuture.failedFuture(new IOException("this member supports another candidate"));
         }
-        return sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
+        return switch (request) {
+            // JRaft's deadline is the shortest election timeout. MemberNode ignores a grant that has become obsolete.
+            case RequestVoteRequest vote ->
+                sendUntilAdmitted(
+                        address,
+                        channel,
+                        request,
+                        vote.getPreVote() ? PROBE_TIMEOUT_MILLIS : ElectionBackoff.MAX_TIMEOUT_MILLIS,
+                        1);
+            case GetFileRequest _ ->
+                sendUntilAdmitted(address, channel, request, timeoutMillis, 1).thenApply(PeerTransport::mapReadError);
+            default -> sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
+        };
+    }
+
+    /** JRaft would take the leader's read error for a failure of this member's disk, and stop the member. */
+    private static Message mapReadError(Message response) {
+        return MemberMessages.isDiskError(response)
+                ? ((ErrorResponse) response)
+                        .toBuilder()
+                                .setErrorCode(RaftError.EINTERNAL.getNumber())
+                                .build()
+                : response;
     }
 
     private CompletableFuture<Message> sendUntilAdmitted(

@@ -168,7 +168,7 @@ final class StateMachineBridge extends StateMachineAdapter {
         try {
             Runnable initialInstaller = state.takeInitialImageInstaller();
             Runnable installer = initialInstaller != null ? initialInstaller : readImage(snapshot);
-            long imageIndex = ImageStore.readPosition(snapshot).getLastIncludedIndex();
+            long imageIndex = reader.load().getLastIncludedIndex();
             runOnLoop(() -> {
                 appliedIndex = imageIndex;
                 installer.run();

@@ -1,5 +1,8 @@
 package io.leasefs.metadata.raft.jraft;
 
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.concurrent.Semaphore;
@@ -14,6 +17,19 @@ public class JoinableCopier extends LocalSnapshotCopier {
 
     public JoinableCopier(String groupId) {
         this.groupId = groupId;
+    }
+
+    /** JRaft splits the leader's address at its first colon, which fails for an IPv6 literal. */
+    @Override
+    public boolean init(String uri, SnapshotCopierOptions options) {
+        int pathIndex = uri.lastIndexOf('/');
+        var leader = new PeerId();
+        if (!leader.parse(uri.substring(Snapshot.REMOTE_SNAPSHOT_URI_SCHEME.length(), pathIndex))
+                || !super.init(Snapshot.REMOTE_SNAPSHOT_URI_SCHEME + "unused:0" + uri.substring(pathIndex), options)) {
+            return false;
+        }
+        RaftInternals.COPIER_ENDPOINT.set(RaftInternals.FILE_COPIER.get(this), leader.getEndpoint());
+        return true;
     }
 
     @Override

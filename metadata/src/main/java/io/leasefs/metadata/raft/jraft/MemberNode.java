@@ -14,17 +14,25 @@ import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.Message;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** JRaft's node, with corrections to its behavior during a membership change and an image download. */
+/** JRaft's node, with corrections to its behavior during an election, a membership change and an image download. */
 public final class MemberNode extends NodeImpl {
     private final RaftMetaStorage termStorage;
+    private final ElectionBackoff backoff = new ElectionBackoff();
+    private final AtomicInteger pendingVoteCount = new AtomicInteger();
+    private volatile long votedTerm;
+    private volatile long ballotDeadlineMillis;
 
     public MemberNode(String groupId, PeerId peerId, RaftMetaStorage termStorage) {
         super(groupId, peerId);
@@ -55,6 +63,63 @@ public final class MemberNode extends NodeImpl {
         }
         RaftInternals.setLeader(this, PeerId.emptyPeer());
         RaftInternals.startPreVoteAndUnlock(this);
+    }
+
+    /** Returns whether this member is casting a vote, or has cast one in a ballot that may still yield a leader. */
+    public boolean isSupportingCandidate() {
+        return pendingVoteCount.get() > 0
+                || (getLastLogTerm() < votedTerm && Utils.monotonicMs() < ballotDeadlineMillis);
+    }
+
+    /** JRaft restarts the election timer before it syncs the vote, so a slow voter would depose its own candidate. */
+    @Override
+    public Message handleRequestVoteRequest(RequestVoteRequest request) {
+        pendingVoteCount.incrementAndGet();
+        try {
+            Message response = super.handleRequestVoteRequest(request);
+            if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+                ballotDeadlineMillis = Utils.monotonicMs() + backoff.startBallot(request.getTerm(), getLastLogTerm());
+                votedTerm = request.getTerm();
+            }
+            return response;
+        } finally {
+            pendingVoteCount.decrementAndGet();
+        }
+    }
+
+    /** Ignores a grant that arrives after the leader was heard again. */
+    @Override
+    public void handlePreVoteResponse(PeerId peerId, long term, RequestVoteResponse response) {
+        if (response.getGranted()) {
+            if (getLeaderId() != null) {
+                return;
+            }
+            prepareVoteTimer(term);
+        }
+        super.handlePreVoteResponse(peerId, term, response);
+    }
+
+    @Override
+    public @Nullable Message handleTimeoutNowRequest(TimeoutNowRequest request, RpcRequestClosure done) {
+        prepareVoteTimer(request.getTerm());
+        return super.handleTimeoutNowRequest(request, done);
+    }
+
+    /** Sets the timeout of the candidacy that follows {@code term}. A follower's vote timer is stopped. */
+    private void prepareVoteTimer(long term) {
+        writeLock.lock();
+        try {
+            if (getNodeState() == State.STATE_FOLLOWER && term == termStorage.getTerm()) {
+                ((RepeatedTimer) RaftInternals.VOTE_TIMER.get(this))
+                        .reset(backoff.startBallot(term + 1, getLastLogTerm()));
+            }
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    private long getLastLogTerm() {
+        return getLogManager().getLastLogId(false).getTerm();
     }
 
     private BallotBox getBallotBox() {

@@ -7,11 +7,17 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
+import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Every private member of JRaft that this package uses. Loading the class resolves them all, so a version that lacks
@@ -24,10 +30,17 @@ final class RaftInternals {
     static final VarHandle LAST_LEADER_TIMESTAMP = findField(NodeImpl.class, "lastLeaderTimestamp", long.class);
     static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf", ConfigurationEntry.class);
     static final VarHandle ELECTION_TIMER = findField(NodeImpl.class, "electionTimer", RepeatedTimer.class);
+    static final VarHandle VOTE_TIMER = findField(NodeImpl.class, "voteTimer", RepeatedTimer.class);
     static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager", LogManager.class);
     static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox", BallotBox.class);
     static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex", long.class);
     static final VarHandle COPIER_FUTURE = findField(LocalSnapshotCopier.class, "future", Future.class);
+    static final VarHandle FILE_COPIER = findField(LocalSnapshotCopier.class, "copier", RemoteFileCopier.class);
+    static final VarHandle COPIER_ENDPOINT = findField(RemoteFileCopier.class, "endpoint", Endpoint.class);
+    static final VarHandle STORAGE_LOCK = findField(LocalSnapshotStorage.class, "lock", Lock.class);
+    static final VarHandle READER_TABLE =
+            findField(LocalSnapshotReader.class, "metaTable", LocalSnapshotMetaTable.class);
+    private static final Method RETAIN_SNAPSHOT = findMethod(LocalSnapshotStorage.class, "ref", long.class);
     private static final Method RESET_LEADER_ID =
             findMethod(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
     private static final Method PRE_VOTE = findMethod(NodeImpl.class, "preVote");
@@ -47,6 +60,11 @@ final class RaftInternals {
 
     static void copySnapshot(LocalSnapshotCopier copier) {
         invokeMethod(START_COPY, copier);
+    }
+
+    /** The caller holds the storage's lock. Closing a reader of the snapshot releases it. */
+    static void retainSnapshot(LocalSnapshotStorage storage, long index) {
+        invokeMethod(RETAIN_SNAPSHOT, storage, index);
     }
 
     private static void invokeMethod(Method method, Object target, Object... arguments) {

@@ -70,6 +70,19 @@ public final class DiskReserve implements StorageDevice {
         device.syncLogSegment(channel);
     }
 
+    /** An attempt replaces the whole file, so it can be repeated. */
+    @Override
+    public void writeTermFile(Path termFile, byte[] payload) throws IOException {
+        try {
+            device.writeTermFile(termFile, payload);
+        } catch (IOException e) {
+            if (!releaseReserve()) {
+                throw e;
+            }
+            device.writeTermFile(termFile, payload);
+        }
+    }
+
     @Override
     public long getUsableBytes(Path path) throws IOException {
         return device.getUsableBytes(path);

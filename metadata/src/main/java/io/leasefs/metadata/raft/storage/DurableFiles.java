@@ -62,7 +62,7 @@ public final class DurableFiles {
     }
 
     /** Replaces {@code file} with the CRC32C of {@code payload}, followed by {@code payload}. */
-    static void writeChecksummedFile(Path file, byte[] payload) throws IOException {
+    public static void writeChecksummedFile(Path file, byte[] payload) throws IOException {
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + payload.length);
         content.putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload))).put(payload);
         replaceFile(file, content.array());

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.raft.storage;
 
-import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -10,13 +9,13 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.TextFormat;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.raft.ImageVerifier;
 import io.leasefs.metadata.raft.jraft.JoinableCopier;
+import io.leasefs.metadata.raft.jraft.VerifiedSnapshotStorage;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -25,6 +24,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +35,9 @@ import org.slf4j.LoggerFactory;
  * JRaft's snapshot storage, with the guarantee that a snapshot is synced and verified before it replaces the last.
  *
  * <p>A snapshot is a directory with the image, and with a checksummed copy of its log position and membership.
- * JRaft's own copy of those has no checksum, so it is rebuilt at every start.
+ * JRaft's own copy of those has no checksum, so it is neither written nor read.
  */
-public final class ImageStore extends LocalSnapshotStorage {
+public final class ImageStore extends VerifiedSnapshotStorage {
     public static final String IMAGE_FILE = "image";
     private static final String POSITION_FILE = "position";
     private static final String TEMPORARY_DIRECTORY = "temp";
@@ -53,7 +53,7 @@ public final class ImageStore extends LocalSnapshotStorage {
     private volatile @Nullable IOException downloadSyncFailure;
 
     public ImageStore(Path directory, RaftOptions raftOptions, ImageVerifier verifier) {
-        super(directory.toString(), directory.resolve(TEMPORARY_DIRECTORY).toString(), raftOptions);
+        super(directory, directory.resolve(TEMPORARY_DIRECTORY), List.of(IMAGE_FILE, POSITION_FILE), raftOptions);
         this.directory = directory;
         this.raftOptions = raftOptions;
         this.verifier = verifier;
@@ -83,24 +83,24 @@ public final class ImageStore extends LocalSnapshotStorage {
         return new BufferedInputStream(Files.newInputStream(snapshot.resolve(IMAGE_FILE)), BUFFER_BYTES);
     }
 
-    public void rebuildFileTable(Path snapshot) throws IOException {
-        var table = new LocalSnapshotMetaTable(raftOptions);
-        table.setMeta(readPosition(snapshot));
-        table.addFile(IMAGE_FILE, LocalFileMeta.getDefaultInstance());
-        table.addFile(POSITION_FILE, LocalFileMeta.getDefaultInstance());
-        if (!table.saveToFile(
-                snapshot.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString())) {
-            throw new IOException("cannot write the file table of " + snapshot);
-        }
+    /** Returns the verified position of the snapshot that is the current one at a start. */
+    public SnapshotMeta loadPosition(Path snapshot) throws IOException {
+        SnapshotMeta position = readPosition(snapshot);
+        recordPosition(position);
+        return position;
     }
 
     /** Writes, syncs and verifies the files of a new snapshot. */
     public void writeSnapshot(SnapshotWriter writer, FrozenImage image) throws IOException {
-        Path snapshot = Path.of(writer.getPath());
+        Path snapshot = createTemporaryDirectory();
         writeSnapshotFiles(snapshot, writer.getCurrentMeta(), image);
         verifySnapshot(snapshot);
-        writer.addFile(IMAGE_FILE);
-        writer.addFile(POSITION_FILE);
+    }
+
+    private Path createTemporaryDirectory() throws IOException {
+        Path snapshot = directory.resolve(TEMPORARY_DIRECTORY);
+        DurableFiles.deletePath(snapshot);
+        return Files.createDirectory(snapshot);
     }
 
     /** Writes a snapshot into an image directory that is not in use. */
@@ -124,8 +124,6 @@ public final class ImageStore extends LocalSnapshotStorage {
         try (SnapshotReader reader = open()) {
             if (reader != null) {
                 verifySnapshot(Path.of(reader.getPath()));
-            } else if (getLastSnapshotIndex() > 0) {
-                throw new IOException("cannot open the snapshot at log index " + getLastSnapshotIndex());
             }
         }
     }
@@ -137,17 +135,22 @@ public final class ImageStore extends LocalSnapshotStorage {
         }
     }
 
-    /** Creates the writer of a local snapshot. */
+    /** Creates the writer of a local snapshot. It does no I/O, because JRaft would stop the member after a failure. */
     @Override
     public SnapshotWriter create() {
-        return super.create(true);
+        return new ImageWriter();
     }
 
     /** Creates the writer of a downloaded snapshot. */
     @Override
     public @Nullable SnapshotWriter create(boolean fromEmpty) {
-        SnapshotWriter emptyWriter = super.create(fromEmpty);
-        return emptyWriter == null ? null : new DownloadWriter(emptyWriter.getPath());
+        try {
+            createTemporaryDirectory();
+            return new DownloadWriter();
+        } catch (IOException e) {
+            logger.error("Cannot store a download", e);
+            return null;
+        }
     }
 
     @Override
@@ -195,11 +198,35 @@ public final class ImageStore extends LocalSnapshotStorage {
         }
     }
 
-    private final class DownloadWriter extends LocalSnapshotWriter {
-        DownloadWriter(String path) {
-            super(path, ImageStore.this, raftOptions);
+    /** Stores no file table. */
+    private class ImageWriter extends LocalSnapshotWriter {
+        SnapshotMeta position = SnapshotMeta.getDefaultInstance();
+
+        ImageWriter() {
+            super(directory.resolve(TEMPORARY_DIRECTORY).toString(), ImageStore.this, raftOptions);
         }
 
+        @Override
+        public boolean saveMeta(SnapshotMeta announcedPosition) {
+            position = announcedPosition;
+            return super.saveMeta(announcedPosition);
+        }
+
+        @Override
+        public boolean sync() {
+            return true;
+        }
+
+        @Override
+        public void close(boolean keepDataOnError) throws IOException {
+            if (isOk() && getSnapshotIndex() != getLastSnapshotIndex()) {
+                recordPosition(position);
+            }
+            super.close(keepDataOnError);
+        }
+    }
+
+    private final class DownloadWriter extends ImageWriter {
         @Override
         public void close(boolean keepDataOnError) throws IOException {
             if (isOk()) {
@@ -222,9 +249,12 @@ public final class ImageStore extends LocalSnapshotStorage {
             }
             DurableFiles.syncPath(snapshot.resolve(IMAGE_FILE));
             DurableFiles.syncPath(snapshot.resolve(POSITION_FILE));
+            DurableFiles.syncPath(snapshot);
             verifySnapshot(snapshot);
-            if (readPosition(snapshot).getLastIncludedIndex() != getSnapshotIndex()) {
-                throw new IOException("the image is not at the announced log index " + getSnapshotIndex());
+            // A leader of a release before 0.3.0 announces what it has read from its file table.
+            if (!readPosition(snapshot).equals(position)) {
+                throw new IOException("the image does not have the announced term, index and members: "
+                        + TextFormat.printer().emittingSingleLine(true).printToString(position));
             }
         }
     }

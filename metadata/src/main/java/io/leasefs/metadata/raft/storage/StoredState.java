@@ -52,14 +52,14 @@ public final class StoredState implements JRaftServiceFactory {
     private StoredState(Path directory, MemberContext context, LogStateMachine stateMachine) throws IOException {
         this.directory = directory;
         isIncomplete = Files.exists(directory.resolve(MARKER_FILE));
-        termFile = new TermFile(directory.resolve(TERM_FILE), context.onFatalError());
+        termFile = new TermFile(directory.resolve(TERM_FILE), context.device(), context.onFatalError());
         imageStore = new ImageStore(
                 directory.resolve(IMAGE_DIRECTORY), RaftSettings.createRaftOptions(), context.imageVerifier());
         latestSnapshot = imageStore.findLatestSnapshot();
         long imageIndex = 0;
         if (latestSnapshot.isPresent()) {
             Path snapshot = latestSnapshot.get();
-            imageIndex = ImageStore.readPosition(snapshot).getLastIncludedIndex();
+            imageIndex = imageStore.loadPosition(snapshot).getLastIncludedIndex();
             if (imageIndex != ImageStore.parseSnapshotIndex(snapshot)) {
                 throw new IOException("%s holds the image of log index %d".formatted(snapshot, imageIndex));
             }
@@ -104,7 +104,6 @@ public final class StoredState implements JRaftServiceFactory {
         }
         if (state.latestSnapshot.isPresent()) {
             Path snapshot = state.latestSnapshot.get();
-            state.imageStore.rebuildFileTable(snapshot);
             long imageSizeBytes = Files.size(snapshot.resolve(ImageStore.IMAGE_FILE));
             state.log.finishPurge(
                     ImageStore.parseSnapshotIndex(snapshot),

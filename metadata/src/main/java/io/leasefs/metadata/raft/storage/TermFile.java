@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import io.leasefs.metadata.raft.StorageDevice;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -15,14 +16,16 @@ import java.util.function.Consumer;
 /** The current term and vote. Unlike JRaft's own file it has a checksum, and it is not rewritten at shutdown. */
 public final class TermFile implements RaftMetaStorage {
     private final Path file;
+    private final StorageDevice device;
     private final Consumer<Throwable> onFatalError;
     private volatile BiPredicate<Long, PeerId> voteFilter = (_, _) -> true;
     private volatile long term;
     private volatile PeerId votedFor = PeerId.emptyPeer();
 
     /** Reads {@code file}, and throws if it is missing or damaged. */
-    TermFile(Path file, Consumer<Throwable> onFatalError) throws IOException {
+    TermFile(Path file, StorageDevice device, Consumer<Throwable> onFatalError) throws IOException {
         this.file = file;
+        this.device = device;
         this.onFatalError = onFatalError;
         var input = new DataInputStream(new ByteArrayInputStream(DurableFiles.readChecksummedFile(file)));
         term = input.readLong();
@@ -35,10 +38,14 @@ public final class TermFile implements RaftMetaStorage {
     }
 
     static void writeFile(Path file, long term, PeerId votedFor) throws IOException {
+        DurableFiles.writeChecksummedFile(file, encodeVote(term, votedFor));
+    }
+
+    private static byte[] encodeVote(long term, PeerId votedFor) {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
         output.writeLong(term);
         output.writeUTF(votedFor.isEmpty() ? "" : votedFor.toString());
-        DurableFiles.writeChecksummedFile(file, output.toByteArray());
+        return output.toByteArray();
     }
 
     /** Refuses each vote, given as term and candidate, that fails {@code voteFilter}. JRaft then does not cast it. */
@@ -54,7 +61,7 @@ public final class TermFile implements RaftMetaStorage {
 
     private boolean storeVote(long newTerm, PeerId candidate) {
         try {
-            writeFile(file, newTerm, candidate);
+            device.writeTermFile(file, encodeVote(newTerm, candidate));
         } catch (IOException e) {
             onFatalError.accept(e);
             return false;

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft.transport;
 
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -15,6 +16,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
@@ -79,6 +81,21 @@ public final class MemberMessages {
             throw new IOException(message.getTypeName() + " fails its checksum");
         }
         return prototype.getParserForType().parseFrom(message.getBody());
+    }
+
+    /** Returns whether {@code request}, the body of {@code message}, names no other receiver than {@code address}. */
+    public static boolean isAddressedTo(MemberMessage message, Message request, String address) {
+        String receiver = message.getMemberAddress();
+        if (receiver.isEmpty()) {
+            // A release before 0.3.0 names the receiver only in JRaft's requests.
+            FieldDescriptor field = request.getDescriptorForType().findFieldByName("peer_id");
+            receiver = field == null ? "" : (String) request.getField(field);
+        }
+        return receiver.isEmpty() || receiver.equals(address);
+    }
+
+    public static boolean isDiskError(Message response) {
+        return response instanceof ErrorResponse error && error.getErrorCode() == RaftError.EIO.getNumber();
     }
 
     /** Tells a heartbeat from JRaft's probe of a follower's log, which has empty data. */

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Requests to one other member, each a unary gRPC call. Any thread may send. */
 public final class PeerChannel {
@@ -28,7 +30,15 @@ public final class PeerChannel {
     // Every read barrier sends a heartbeat, and every call to a dead member is a connection attempt.
     private static final long HEARTBEAT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final ManagedChannel channel;
+    private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final String address;
+    private final Function<String, ManagedChannel> channelFactory;
+    private final PeerIdentities identities;
+    private final Object channelLock = new Object();
+    private volatile ManagedChannel channel;
+    private long nextReconnectNanos = System.nanoTime();
+    private boolean isClosed;
     private final RestartTracker restartTracker;
     private final Semaphore heartbeatPermits = new Semaphore(MAX_OUTSTANDING_HEARTBEAT_COUNT);
     private final Semaphore appendPermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
@@ -40,13 +50,20 @@ public final class PeerChannel {
     private volatile long lastRoundTripNanos;
     private volatile long roundTripNanos;
 
-    public PeerChannel(ManagedChannel channel, RestartTracker restartTracker) {
+    public PeerChannel(
+            String address,
+            Function<String, ManagedChannel> channelFactory,
+            RestartTracker restartTracker,
+            PeerIdentities identities) {
+        this.address = address;
+        this.channelFactory = channelFactory;
         this.restartTracker = restartTracker;
-        this.channel = channel;
+        this.identities = identities;
+        channel = channelFactory.apply(address);
     }
 
     public CompletableFuture<PeerResponse> sendRequest(Message request, long timeoutMillis) {
-        MemberMessage message = restartTracker.encodeMessage(request);
+        MemberMessage message = restartTracker.encodeMessage(request, address);
         if (!(request instanceof AppendEntriesRequest append)) {
             return startCall(message, timeoutMillis);
         }
@@ -75,7 +92,25 @@ public final class PeerChannel {
     }
 
     public void closeChannel() {
+        synchronized (channelLock) {
+            isClosed = true;
+        }
         channel.shutdownNow();
+    }
+
+    /** Resolves the address again. A healthy connection to the wrong server would otherwise last forever. */
+    private void reconnectChannel(WrongMemberException cause) {
+        ManagedChannel wrongChannel;
+        synchronized (channelLock) {
+            if (isClosed || System.nanoTime() - nextReconnectNanos < 0) {
+                return;
+            }
+            nextReconnectNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+            wrongChannel = channel;
+            channel = channelFactory.apply(address);
+        }
+        LoggerFactory.getLogger(PeerChannel.class).warn("Reconnecting, because {}", cause.getMessage());
+        wrongChannel.shutdownNow();
     }
 
     /**
@@ -138,10 +173,15 @@ public final class PeerChannel {
 
         @Override
         public void onNext(MemberMessage message) {
-            logFormatVersion = message.getLogFormatVersion();
             try {
+                identities.checkResponder(address, message);
+                logFormatVersion = message.getLogFormatVersion();
                 response.complete(new PeerResponse(
                         MemberMessages.decodeMessage(message), message.getBootId(), message.getRestartToken()));
+            } catch (WrongMemberException e) {
+                lastFailureNanos = System.nanoTime();
+                response.completeExceptionally(e);
+                reconnectChannel(e);
             } catch (IOException e) {
                 response.completeExceptionally(e);
             }

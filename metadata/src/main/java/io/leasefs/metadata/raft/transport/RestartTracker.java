@@ -26,8 +26,10 @@ public final class RestartTracker {
         }
     }
 
-    public MemberMessage encodeMessage(Message body) {
+    /** Encodes a request for the member at {@code memberAddress}, or a response of that member. */
+    public MemberMessage encodeMessage(Message body, String memberAddress) {
         return MemberMessages.encodeMessage(body).toBuilder()
+                .setMemberAddress(memberAddress)
                 .setBootId(bootId)
                 .setRestartToken(getRestartToken())
                 .build();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -15,6 +16,8 @@ import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.RaftSettings;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ImageDownloadTest {
     private final RaftOptions raftOptions = RaftSettings.createRaftOptions();
+    private final List<String> requestedAddresses = new CopyOnWriteArrayList<>();
 
     @Test
     void downloadContinuesAfterTheLeaderWasSilentForAnElectionTimeout(@TempDir Path directory) throws IOException {
@@ -81,17 +85,7 @@ final class ImageDownloadTest {
     @Test
     void joinWaitsForTheThreadOfACancelledDownload(@TempDir Path sourceDirectory, @TempDir Path targetDirectory)
             throws Exception {
-        var source = new ImageStore(sourceDirectory, raftOptions, _ -> {});
-        ImageStore.createSnapshot(
-                sourceDirectory,
-                SnapshotMeta.newBuilder()
-                        .setLastIncludedIndex(5)
-                        .setLastIncludedTerm(1)
-                        .build(),
-                output -> output.write(new byte[100]));
-        source.rebuildFileTable(source.findLatestSnapshot().orElseThrow());
-        source.setServerAddr(new Endpoint("127.0.0.1", 12000));
-        assertThat(source.init(null)).isTrue();
+        ImageStore source = createSource(sourceDirectory, "127.0.0.1");
         var verificationStart = new Semaphore(0);
         var verificationEnd = new Semaphore(0);
         var target = new ImageStore(targetDirectory, raftOptions, _ -> {
@@ -120,6 +114,62 @@ final class ImageDownloadTest {
         }
     }
 
+    @Test
+    void discardsImageWithAnotherTermThanAnnounced(@TempDir Path sourceDirectory, @TempDir Path targetDirectory)
+            throws Exception {
+        SnapshotMeta position = SnapshotMeta.newBuilder()
+                .setLastIncludedIndex(5)
+                .setLastIncludedTerm(1)
+                .build();
+        ImageStore.createSnapshot(sourceDirectory, position, output -> output.write(new byte[100]));
+        var table = new LocalSnapshotMetaTable(raftOptions);
+        table.setMeta(position.toBuilder().setLastIncludedTerm(3).build());
+        table.addFile(ImageStore.IMAGE_FILE, LocalFileMeta.getDefaultInstance());
+        table.addFile("position", LocalFileMeta.getDefaultInstance());
+        table.saveToFile(
+                sourceDirectory.resolve("snapshot_5/__raft_snapshot_meta").toString());
+        var oldSource = new LocalSnapshotStorage(sourceDirectory.toString(), null, raftOptions);
+        oldSource.setServerAddr(new Endpoint("127.0.0.1", 12000));
+        assertThat(oldSource.init(null)).isTrue();
+        var target = new ImageStore(targetDirectory, raftOptions, _ -> {});
+        assertThat(target.init(null)).isTrue();
+
+        try (SnapshotReader reader = oldSource.open()) {
+            assertThat(target.copyFrom(reader.generateURIForCopy(), createOptions()))
+                    .isNull();
+        }
+        assertThat(targetDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void downloadsFromIpv6Literal(@TempDir Path sourceDirectory, @TempDir Path targetDirectory) throws Exception {
+        ImageStore source = createSource(sourceDirectory, "[::1]");
+        var target = new ImageStore(targetDirectory, raftOptions, _ -> {});
+        assertThat(target.init(null)).isTrue();
+
+        try (SnapshotReader reader = source.open();
+                SnapshotReader download = target.copyFrom(reader.generateURIForCopy(), createOptions())) {
+            assertThat(download).isNotNull();
+            assertThat(download.load()).isEqualTo(reader.load());
+        }
+        assertThat(requestedAddresses).containsOnly("[::1]:12000");
+    }
+
+    private ImageStore createSource(Path directory, String host) throws IOException {
+        var source = new ImageStore(directory, raftOptions, _ -> {});
+        ImageStore.createSnapshot(
+                directory,
+                SnapshotMeta.newBuilder()
+                        .setLastIncludedIndex(5)
+                        .setLastIncludedTerm(1)
+                        .build(),
+                output -> output.write(new byte[100]));
+        source.loadPosition(source.findLatestSnapshot().orElseThrow());
+        source.setServerAddr(new Endpoint(host, 12000));
+        assertThat(source.init(null)).isTrue();
+        return source;
+    }
+
     /** Returns options whose client calls this process's file service directly. */
     private SnapshotCopierOptions createOptions() {
         var options = new SnapshotCopierOptions();
@@ -138,6 +188,7 @@ final class ImageDownloadTest {
                     GetFileRequest request,
                     int timeoutMillis,
                     RpcResponseClosure<GetFileResponse> done) {
+                requestedAddresses.add(endpoint.toString());
                 Message response = FileService.getInstance().handleGetFile(request, null);
                 done.setResponse((GetFileResponse) response);
                 done.run(Status.OK());

@@ -164,4 +164,21 @@ class ImageLifecycleTest {
             assertThat(follower.stateMachine.loadedImageCount).hasPositiveValue();
         }
     }
+
+    @Test
+    void obstructedTemporaryDirectoryDoesNotStopTheMember() throws IOException {
+        try (var group = new TestGroup(directory, 1, new LogLimits(1 << 30, 10, 1 << 30, 0))) {
+            TestMember member = group.waitForLeader();
+            Files.createSymbolicLink(member.directory.resolve("raft/images/temp"), directory.resolve("missing"));
+
+            group.commitEntries(10);
+
+            waitUntil("the image fails", () -> {
+                assertThat(member.fatalError).isNull();
+                return member.findAlert("image_failed").isPresent();
+            });
+            Files.deleteIfExists(member.directory.resolve("raft/images/temp"));
+            waitUntil("an image exists", () -> member.findImage().isPresent());
+        }
+    }
 }

@@ -39,7 +39,7 @@ class MembershipTest {
     @Test
     void transfersLeadershipToEachMemberAndRefusesOthers() throws IOException {
         for (TestMember successor : firstMembers) {
-            transferLeadership(successor);
+            group.transferLeadership(successor);
             group.commitEntries(2);
         }
         TestMember stoppedMember = group.getOtherMembers(group.waitForLeader()).getFirst();
@@ -225,7 +225,7 @@ class MembershipTest {
         oldLeader.start();
 
         group.assertAcknowledgedEntriesEverywhere();
-        transferLeadership(oldLeader);
+        group.transferLeadership(oldLeader);
         group.commitEntries(1);
         assertThat(oldLeader.stateMachine.entries).doesNotContain("uncommitted");
     }
@@ -299,12 +299,5 @@ class MembershipTest {
         waitUntil(
                 "the membership commits",
                 () -> group.waitForLeader().setMembers(members).isEmpty());
-    }
-
-    private void transferLeadership(TestMember successor) {
-        waitUntil("the successor leads", () -> {
-            group.waitForLeader().transferLeadership(successor);
-            return successor.isLeader();
-        });
     }
 }

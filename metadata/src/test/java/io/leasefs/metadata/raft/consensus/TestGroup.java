@@ -58,6 +58,14 @@ public final class TestGroup implements AutoCloseable {
         return members.getLast();
     }
 
+    /** Returns once {@code successor} leads. */
+    void transferLeadership(TestMember successor) {
+        waitUntil("the successor leads", () -> {
+            waitForLeader().transferLeadership(successor);
+            return successor.isLeader();
+        });
+    }
+
     private void createMembers(int memberCount) throws IOException {
         while (members.size() < memberCount) {
             reservedPorts.add(PortRange.reservePorts(1));

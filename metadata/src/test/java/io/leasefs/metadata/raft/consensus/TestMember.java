@@ -2,6 +2,7 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
@@ -34,6 +35,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -61,11 +63,17 @@ final class TestMember implements StorageDevice {
     /** Runs after this member has handled a peer's response, with the peer and the body of the request. */
     volatile BiConsumer<TestMember, Message> onResponse = (_, _) -> {};
 
-    /** Whether this member's responses lack a log format version, as those of release 0.1.0 do. */
+    /** Whether this member sends no log format version, and neither sends nor checks names, as release 0.1.0 does. */
     volatile boolean isOldRelease;
 
     /** Delays each response to a request of this member, as a slow link does. */
     volatile long responseDelayMillis;
+
+    /** Delays each write of the term file, as a slow disk does. */
+    volatile long termWriteDelayMillis;
+
+    /** The members that this member's new connections reach in place of those at the given addresses. */
+    final Map<String, TestMember> misroutedAddresses = new ConcurrentHashMap<>();
 
     volatile long usableBytes = Long.MAX_VALUE;
     /** Runs in place of the next sync of the log. */
@@ -113,12 +121,18 @@ final class TestMember implements StorageDevice {
                 directory,
                 group.limits,
                 getLoop(),
-                peer -> new PartitionedChannel(network.createControlChannel(peer), group.getMember(peer)),
+                this::createChannel,
                 this,
                 ListStateMachine::parseImage,
                 this::recordFatalError));
         network.bindControlPlane(address, List.of(log.createService()));
         log.start(stateMachine);
+    }
+
+    private ManagedChannel createChannel(String peerAddress) {
+        TestMember peer =
+                Objects.requireNonNullElseGet(misroutedAddresses.get(peerAddress), () -> group.getMember(peerAddress));
+        return new PartitionedChannel(network.createControlChannel(peer.address), peer);
     }
 
     /** Keeps the first failure, at which a server process halts. */
@@ -212,8 +226,13 @@ final class TestMember implements StorageDevice {
     }
 
     CompletableFuture<MetadataResponse> startSettingMembers(List<TestMember> members) {
+        return startSettingAddresses(
+                members.stream().map(member -> member.address).toList());
+    }
+
+    CompletableFuture<MetadataResponse> startSettingAddresses(List<String> addresses) {
         var response = new CompletableFuture<MetadataResponse>();
-        log.setMembers(members.stream().map(member -> member.address).toList(), response::complete);
+        log.setMembers(addresses, response::complete);
         return response;
     }
 
@@ -267,6 +286,12 @@ final class TestMember implements StorageDevice {
     }
 
     @Override
+    public void writeTermFile(Path file, byte[] payload) throws IOException {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(termWriteDelayMillis));
+        StorageDevice.LOCAL.writeTermFile(file, payload);
+    }
+
+    @Override
     public long getUsableBytes(Path path) {
         return usableBytes;
     }
@@ -303,6 +328,7 @@ final class TestMember implements StorageDevice {
                                                     ? method.parseResponse(((MemberMessage) message)
                                                             .toBuilder()
                                                                     .clearLogFormatVersion()
+                                                                    .clearMemberAddress()
                                                                     .build()
                                                                     .toByteString()
                                                                     .newInput())
@@ -333,7 +359,14 @@ final class TestMember implements StorageDevice {
                                     emptyMessage.toByteString().newInput()));
                         } else {
                             sentBootIds.put(peer, bootId);
-                            super.sendMessage(message);
+                            MemberMessage.Builder sent = ((MemberMessage) message).toBuilder();
+                            if (peer.isOldRelease) {
+                                sent.setMemberAddress(peer.address);
+                            } else if (isOldRelease) {
+                                sent.clearMemberAddress();
+                            }
+                            super.sendMessage(method.parseRequest(
+                                    sent.build().toByteString().newInput()));
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

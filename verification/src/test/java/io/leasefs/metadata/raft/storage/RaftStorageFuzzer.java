@@ -63,7 +63,7 @@ public final class RaftStorageFuzzer {
             Files.write(file, content);
             TermFile termFile;
             try {
-                termFile = new TermFile(file, RaftStorageFuzzer::failOnFatalError);
+                termFile = new TermFile(file, StorageDevice.LOCAL, RaftStorageFuzzer::failOnFatalError);
             } catch (IOException _) {
                 return;
             }
