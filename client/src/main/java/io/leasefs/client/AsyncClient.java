@@ -8,6 +8,7 @@ import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.read.ReadBalancer;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
@@ -17,6 +18,7 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.Permission;
@@ -61,6 +63,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -457,6 +460,13 @@ public final class AsyncClient {
     /** Revokes by hash, so that a retry can neither fail nor revoke a later token of the same name. */
     public CompletableFuture<Void> revokeToken(String name) {
         return listTokens()
+                // The leader audits a refused command, but not a refused listing. No token has an empty hash.
+                .exceptionally(error -> {
+                    if (Failures.unwrapError(error) instanceof PermissionDeniedException) {
+                        return List.of(TokenRecord.newBuilder().setName(name).build());
+                    }
+                    throw new CompletionException(Failures.unwrapError(error));
+                })
                 .thenCompose(tokens -> tokens.stream()
                         .filter(token -> token.getName().equals(name))
                         .findAny()

@@ -6,14 +6,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.leasefs.protocol.security.Permission;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +41,37 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
                         .headers()
                         .firstValue("Last-Modified")
                         .isPresent());
+    }
+
+    @Test
+    void conditionalEditsOutsideThePrefixesAreAudited() throws Exception {
+        String token = gateway.client
+                .createToken("outsider", Set.of(Permission.WRITE), List.of("/other"))
+                .revealText();
+        for (String method : List.of("PUT", "DELETE")) {
+            var request = gateway.createRequest("/file")
+                    .setHeader("Authorization", "Bearer " + token)
+                    .header("If-Match", "*")
+                    .method(method, BodyPublishers.noBody());
+            assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(403);
+        }
+
+        Path auditDirectory = gateway.cluster.getDirectory().resolve("metadata/audit");
+        waitUntil("the audit log exists", () -> Files.exists(auditDirectory));
+        waitUntil("both refusals are written", () -> {
+            try (Stream<Path> files = Files.list(auditDirectory)) {
+                var events = new StringBuilder();
+                for (Path file :
+                        files.filter(name -> name.toString().endsWith(".jsonl")).toList()) {
+                    events.append(Files.readString(file));
+                }
+                return events.toString()
+                                .lines()
+                                .filter(line -> line.contains("outsider") && line.contains("permission_denied"))
+                                .count()
+                        == 2;
+            }
+        });
     }
 
     @ParameterizedTest

@@ -27,8 +27,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
- * server's reports already show that it runs, so it sends these heartbeats rarely, and connects only for the duration
- * of one.
+ * server's reports already show that it runs, so it connects only while its certificate is about to expire.
  */
 public final class HeartbeatSender implements AutoCloseable {
     private static final long FAREWELL_TIMEOUT_MILLIS = 500;
@@ -156,9 +155,6 @@ public final class HeartbeatSender implements AutoCloseable {
             }
             if (--unansweredCount == 0) {
                 lastAnswer.complete(null);
-                if (!isGateway()) {
-                    closeConnection();
-                }
             }
         }
 

@@ -37,13 +37,20 @@ final class AdminConnection implements AutoCloseable {
 
     /** Asks the configured servers and all members that they name. Silent servers outside the group are left out. */
     GroupStatus fetchGroupStatus() throws LeaseFsException {
+        return fetchGroupStatus(false);
+    }
+
+    private GroupStatus fetchGroupStatus(boolean mayBeRestricted) throws LeaseFsException {
         GroupStatus group = probe.fetchGroupStatus(List.copyOf(addresses));
+        if (mayBeRestricted && group.getStatuses().stream().anyMatch(ClusterStatus::getIsRestricted)) {
+            return group;
+        }
         group.checkAccess();
         List<String> namedMembers = group.getStatuses().stream()
                 .flatMap(status -> status.getServer().getMemberAddressesList().stream())
                 .toList();
         if (addresses.addAll(namedMembers)) {
-            return fetchGroupStatus();
+            return fetchGroupStatus(mayBeRestricted);
         }
         return group.findLeaderStatus()
                 .map(leader -> new GroupStatus(Maps.filterKeys(
@@ -57,8 +64,11 @@ final class AdminConnection implements AutoCloseable {
         return MetadataProbe.waitForLeader(this::fetchGroupStatus, MetadataProbe.ELECTION_TIMEOUT);
     }
 
+    /** Needs no permission, so that the leader itself refuses a command, and records that in its audit log. */
     String waitForLeaderAddress() throws IOException {
-        return waitForLeader().getServer().getAddress();
+        return MetadataProbe.waitForLeader(() -> fetchGroupStatus(true), MetadataProbe.ELECTION_TIMEOUT)
+                .getServer()
+                .getAddress();
     }
 
     /** Sends {@code command} once, and throws its failure. */

@@ -9,6 +9,7 @@ import io.leasefs.http.Validators;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Precondition;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class EditConditions {
         }
         while (true) {
             try {
-                client.getUploadClient().deletePath(path, evaluateConditions(conditions, client.getStatus(path)));
+                client.getUploadClient().deletePath(path, evaluatePath(conditions, client, path));
                 return;
             } catch (LeaseFsException error) {
                 // The path changed after its status was read. The HTTP conditions may hold for its new status too, so
@@ -47,7 +48,7 @@ public final class EditConditions {
             throws IOException {
         var conditions = new RequestConditions(exchange);
         try {
-            return evaluateConditions(conditions, client.getStatus(path));
+            return evaluatePath(conditions, client, path);
         } catch (NotFoundException _) {
             conditions.checkEdit(null);
             return null;
@@ -60,6 +61,19 @@ public final class EditConditions {
                 ? new HttpStatusException(
                         HttpStatus.PRECONDITION_FAILED_412, error.getFailure().getMessage())
                 : error;
+    }
+
+    /**
+     * If the token does not cover {@code path}, the result holds for no file. The leader then refuses the edit itself, and
+     * records that in its audit log.
+     */
+    private static Precondition evaluatePath(RequestConditions conditions, LeaseFsClient client, String path)
+            throws IOException {
+        try {
+            return evaluateConditions(conditions, client.getStatus(path));
+        } catch (PermissionDeniedException _) {
+            return Precondition.getDefaultInstance();
+        }
     }
 
     private static Precondition evaluateConditions(RequestConditions conditions, FileStatus status)

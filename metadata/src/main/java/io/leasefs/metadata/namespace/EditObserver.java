@@ -12,7 +12,7 @@ public interface EditObserver {
      * Reports a success or a failure.
      *
      * @param editIndex the edit's index in its log entry
-     * @param replacedPath the path whose file the edit moved to the trash by overwriting it, or null
+     * @param replacedPath the path whose file the edit moved to the trash by overwriting it, or at which a failed close was to publish its file, or null
      */
     void onEditApplied(int editIndex, EditRequest request, MetadataResponse response, @Nullable String replacedPath);
 }

@@ -263,6 +263,7 @@ public final class MetadataState {
             case CLIENT_EDIT -> {
                 return sessions.applyOnce(edit.getClientEdit(), () -> {
                     long lastEntryId = namespace.getTrash().getLastEntryId();
+                    String publicationPath = findPublicationPath(edit.getClientEdit());
                     MetadataResponse response;
                     try {
                         response = applyClientEdit(edit.getClientEdit(), timeMillis);
@@ -273,7 +274,9 @@ public final class MetadataState {
                             editIndex,
                             edit.getClientEdit(),
                             response,
-                            namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
+                            response.hasFailure()
+                                    ? publicationPath
+                                    : namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
                     return response;
                 });
             }
@@ -316,6 +319,17 @@ public final class MetadataState {
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
         }
         return SUCCESS;
+    }
+
+    /** Returns the path at which {@code request} publishes a file by closing it, or null. */
+    private @Nullable String findPublicationPath(EditRequest request) {
+        FileInode file = request.hasClose()
+                ? namespace.findFile(request.getClose().getLease().getFileId())
+                : null;
+        Lease lease = file == null ? null : file.lease();
+        return lease == null || lease.publication() == null || lease.sessionId() != request.getSessionId()
+                ? null
+                : lease.publication().getPath();
     }
 
     private MetadataResponse applyClientEdit(EditRequest request, long timeMillis) throws LeaseFsException {

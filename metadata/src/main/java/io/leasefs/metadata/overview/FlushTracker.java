@@ -1,5 +1,7 @@
 package io.leasefs.metadata.overview;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class FlushTracker implements StateListener {
     /** A rate is the mean over one to two periods of this length. */
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int MAX_RECOVERED_FILE_COUNT = 100_000;
 
     record Flush(long nanoTime, long flushPoint) {}
 
@@ -41,6 +45,10 @@ public final class FlushTracker implements StateListener {
     }
 
     private final Long2ObjectOpenHashMap<History> historiesByFileId = new Long2ObjectOpenHashMap<>();
+    private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_RECOVERED_FILE_COUNT)
+            .build();
     private final EventLoop loop;
     private final Namespace namespace;
     private final long startTimeMillis;
@@ -79,11 +87,22 @@ public final class FlushTracker implements StateListener {
     @Override
     public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
         if (before != null && (after == null || !after.isOpen())) {
-            historiesByFileId.remove(before.id());
+            History history = historiesByFileId.remove(before.id());
+            if (after != null && before.isRecovering() && history != null) {
+                historiesByRecoveredFileId.put(before.id(), history);
+            } else {
+                historiesByRecoveredFileId.invalidate(before.id());
+            }
         } else if (before == null && after != null && after.modificationTimeMillis() < startTimeMillis) {
             // The log is being replayed.
             historiesByFileId.put(after.id(), unknownHistory);
         }
+    }
+
+    /** Returns null unless a lease recovery has recently closed the file. */
+    @Nullable
+    History findHistoryBeforeRecovery(long fileId) {
+        return historiesByRecoveredFileId.getIfPresent(fileId);
     }
 
     /** Returns null if the file has not flushed since it was opened. */

@@ -30,10 +30,11 @@ public final class NodeRegistry {
             "node", Protocol.Plane.CONTROL, NodeHeartbeat.getDefaultInstance(), Membership.getDefaultInstance(), true);
 
     public static final Duration GATEWAY_INTERVAL = Duration.ofSeconds(2);
-    public static final Duration CERTIFICATE_INTERVAL = Duration.ofMinutes(10);
+    public static final Duration CERTIFICATE_INTERVAL = Duration.ofSeconds(10);
     public static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
 
     private static final Duration GATEWAY_LIFETIME = Duration.ofDays(7);
+    private static final Duration CERTIFICATE_LIFETIME = Duration.ofMinutes(30);
     private static final int MAX_NODE_COUNT = 10_000;
     private static final int MAX_NAME_LENGTH = 300;
 
@@ -110,7 +111,7 @@ public final class NodeRegistry {
     }
 
     private boolean isOutdated(Entry entry) {
-        Duration lifetime = entry.node.getIsGateway() ? GATEWAY_LIFETIME : CERTIFICATE_INTERVAL.multipliedBy(3);
+        Duration lifetime = entry.node.getIsGateway() ? GATEWAY_LIFETIME : CERTIFICATE_LIFETIME;
         return getAge(entry).compareTo(lifetime) > 0;
     }
 

@@ -159,12 +159,14 @@ public final class RecordingMonitor {
             return null;
         }
         FileInode lastFile = findLastFile(feed);
+        // The recording ended at its last flush, a lease timeout before the recovery closed its file.
+        History history = flushes.findHistoryBeforeRecovery(feed.getLastFileId());
         return RecordingStatus.newBuilder()
                 .setPath(describePath(feed))
                 .setState(feedState)
                 .setLength(lastFile == null ? 0 : lastFile.flushPoint())
                 .setBytesPerSecond(0)
-                .setEndAgeMillis(getAgeMillis(feed))
+                .setEndAgeMillis(Math.max(getAgeMillis(feed), history == null ? 0 : getAgeMillis(history)))
                 .build();
     }
 

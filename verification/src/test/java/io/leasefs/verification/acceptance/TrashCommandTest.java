@@ -17,6 +17,8 @@ import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,6 +182,33 @@ final class TrashCommandTest {
                         "root delete ok {path:/audited/deleted,permanent:true}",
                         "root create ok {path:/audited/replaced,overwrite:true}",
                         "root revoke_token_hash ok door");
+    }
+
+    @Test
+    void auditsRefusalsOfCommandsAndOfPublications() throws Exception {
+        Token token = cluster.client().createToken("editor", Set.of(Permission.WRITE), List.of("/exports"));
+        Path configFile = Files.writeString(
+                cluster.nodes().getClientConfigFile().resolveSibling("editor.properties"),
+                Files.readString(cluster.nodes().getClientConfigFile())
+                        .replaceAll("(?m)^token=.*", "token=" + token.revealText()));
+        String configOption = "--config=" + configFile;
+        writeText("/exports/a", "a");
+        runCommand("admin", "declare-dead", configOption).assertFailure("permission denied");
+        runCommand("admin", "token", "revoke", "editor", configOption).assertFailure("permission denied");
+        runCommand("mv", "/exports/a", "/exports/b", configOption).assertSuccess();
+        OutputStream replacement = cluster.client()
+                .createFile(
+                        "/exports/b", CreateOptions.DEFAULT.withOverwrite(true).withPublishOnClose(true));
+        cluster.client().placeHold("/exports/b", "");
+        assertThatThrownBy(replacement::close).isInstanceOf(PermissionDeniedException.class);
+        cluster.client().liftHold("/exports/b");
+        runCommand("rm", "/exports/b", configOption).assertSuccess();
+
+        assertThat(runCommand("admin", "audit").assertSuccess().getLines())
+                .filteredOn(line -> line.contains("permission_denied"))
+                .anyMatch(line -> line.contains("declare_silent_servers_dead"))
+                .anyMatch(line -> line.contains("revoke_token_hash"))
+                .anyMatch(line -> line.contains("\"create\"") && line.contains("/exports/b"));
     }
 
     @Test

@@ -1,0 +1,30 @@
+package io.leasefs.verification.acceptance;
+
+import static io.leasefs.testkit.Conditions.waitUntil;
+
+import io.leasefs.cli.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateAlertTest {
+    @Test
+    void restartedMetadataServerLearnsOfExpiringCertificates(@TempDir Path directory) throws Exception {
+        LocalCluster nodes = LocalCluster.createTemporary(directory, TestCluster.MINIMAL_SETTINGS.withTls(true));
+        nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(20));
+        try (var cluster = TestCluster.connectTo(nodes)) {
+            nodes.start();
+            LocalCluster.killNodes(nodes.getMetadataServers());
+            nodes.start();
+
+            waitUntil(
+                    "the leader knows the certificates of all chunk servers",
+                    () -> cluster.client().getClusterStatus().getNodesList().stream()
+                                    .filter(node -> !node.getIsGateway())
+                                    .count()
+                            == 3);
+        }
+    }
+}
