@@ -21,7 +21,9 @@ import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.Contacts;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.metadata.wire.LogState;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -72,6 +74,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private LocationStore locations = new LocationStore();
     private @Nullable StorageManager storage;
     private @Nullable Leader leader;
+    private long clientRequestCount;
 
     /** Any thread may construct the server. It first uses {@code editLog} after {@link #start}. */
     public MetadataServer(
@@ -146,6 +149,27 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     }
 
     @Override
+    public Contacts getContacts() {
+        return Contacts.newBuilder()
+                .setChunkServerCount(storage == null ? 0 : storage.countReportedServers())
+                .setClientRequestCount(clientRequestCount)
+                .build();
+    }
+
+    @Override
+    public LogState getLogState() {
+        if (leader == null) {
+            return LogState.LOG_STATE_UNKNOWN;
+        }
+        Failure refusal = getStorage().findServiceRefusal();
+        if (refusal == null) {
+            // Only chunk servers can reveal a loss.
+            return getStorage().countReportedServers() > 0 ? LogState.INTACT : LogState.LOG_STATE_UNKNOWN;
+        }
+        return refusal.getCode() == ErrorCode.NOT_LEADER ? LogState.LOG_STATE_UNKNOWN : LogState.LOST_ENTRIES;
+    }
+
+    @Override
     public FrozenImage freezeImage() {
         StateSnapshot snapshot = state.takeSnapshot();
         return output -> ImageWriter.writeImage(snapshot, output);
@@ -196,6 +220,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     /** Serves a request that {@link AccessFilter} has authorized. */
     private void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        if (!request.hasGetStatus() && !request.hasAdmin()) {
+            clientRequestCount++;
+        }
         Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
         if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
             callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
@@ -268,7 +295,12 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     private void startBackup(Leader currentLeader, ReadBackup request, Consumer<MetadataResponse> callback) {
         currentLeader.awaitReadBarrier(isConfirmed -> {
-            if (isConfirmed) {
+            Failure refusal =
+                    isConfirmed && currentLeader.equals(leader) ? getStorage().findServiceRefusal() : null;
+            if (refusal != null) {
+                // The image would lack acknowledged edits, and may replace a complete backup.
+                callback.accept(Responses.wrapFailure(refusal));
+            } else if (isConfirmed) {
                 StateSnapshot snapshot = state.takeBackupSnapshot();
                 editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
             } else {

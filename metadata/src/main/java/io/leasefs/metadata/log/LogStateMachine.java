@@ -1,6 +1,8 @@
 package io.leasefs.metadata.log;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.wire.Contacts;
+import io.leasefs.metadata.wire.LogState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +20,16 @@ public interface LogStateMachine {
     void onLeaderStart(long term);
 
     void onLeaderStop();
+
+    /** Returns who reaches this server, so that a leader that is cut off can be replaced. */
+    default Contacts getContacts() {
+        return Contacts.getDefaultInstance();
+    }
+
+    /** Returns what this member, if it leads, knows of entries that its log has lost. */
+    default LogState getLogState() {
+        return LogState.LOG_STATE_UNKNOWN;
+    }
 
     /** Captures the state after the last applied entry, in time that does not depend on the chunk count. */
     FrozenImage freezeImage();

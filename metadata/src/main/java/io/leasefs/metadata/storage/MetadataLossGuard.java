@@ -15,8 +15,9 @@ import org.slf4j.LoggerFactory;
  */
 final class MetadataLossGuard {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLossGuard.class);
-    private static final String REMEDY = "Restore the metadata servers' newest data, or run `leasefs admin"
-            + " accept-metadata-loss` to serve from this log. Replicas that it does not know are kept.";
+    private static final String REMEDY =
+            "Stop all metadata servers and restore their newest data, or run `leasefs admin"
+                    + " accept-metadata-loss` to serve from this log. Replicas that it does not know are kept.";
 
     private final LeaderContext context;
     private @Nullable Failure refusal;

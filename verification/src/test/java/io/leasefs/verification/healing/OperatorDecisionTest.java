@@ -136,6 +136,8 @@ final class OperatorDecisionTest {
         fixture.nodes.startNode(metadataServer);
 
         var alert = fixture.waitForAlert("metadata_loss", "has seen");
+        fixture.runCommand("admin", "backup", backup.toString()).assertFailure("has lost entries");
+        assertThat(backup).doesNotExist();
         fixture.runCommand("admin", "accept-metadata-loss", "--config=" + writeClientConfig(revokedToken))
                 .assertFailure("use the root token");
         fixture.runCommand("admin", "status", "--config=" + writeClientConfig(revokedToken))

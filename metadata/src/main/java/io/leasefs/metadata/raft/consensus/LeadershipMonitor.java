@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a leader that cannot serve. As a follower it starts an election after the leader's silence, and as a leader
- * it transfers the leadership when its link or disk is slow, its disk is nearly full, or a follower finishes the replay
- * first. It has its own thread, because the member's other periodic work blocks on that disk.
+ * it transfers the leadership when its link or disk is slow, its disk is nearly full, a follower finishes the replay
+ * first, its event loop stalls, or it is cut off from the chunk servers or the clients. It has its own thread, because the member's other periodic work blocks on that disk.
  */
 final class LeadershipMonitor implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(LeadershipMonitor.class);
@@ -37,7 +37,10 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private static final long REPLAY_CHECK_INTERVAL_MILLIS = 100;
 
+    private static final long SERVICE_CHECK_INTERVAL_MILLIS = 1000;
+
     private final MemberContext context;
+    private final ServiceMonitor serviceMonitor;
     private final MemberNode node;
     private final StoredState state;
     private final StateMachineBridge bridge;
@@ -58,7 +61,9 @@ final class LeadershipMonitor implements AutoCloseable {
             StateMachineBridge bridge,
             AdmissionControl admissionControl,
             GroupAdministrator administrator,
-            SlowLinkDetector slowLinkDetector) {
+            SlowLinkDetector slowLinkDetector,
+            ServiceMonitor serviceMonitor) {
+        this.serviceMonitor = serviceMonitor;
         this.slowLinkDetector = slowLinkDetector;
         this.context = context;
         this.node = node;
@@ -73,6 +78,8 @@ final class LeadershipMonitor implements AutoCloseable {
     void start(Supplier<List<String>> memberAddresses) {
         thread.scheduleWithFixedDelay(
                 () -> checkLeadership(memberAddresses.get()), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                () -> checkService(memberAddresses.get()), 0, SERVICE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /**
@@ -127,6 +134,26 @@ final class LeadershipMonitor implements AutoCloseable {
                     }
                 });
             }
+        } catch (RuntimeException | Error e) {
+            context.onFatalError().accept(e);
+        }
+    }
+
+    private void checkService(List<String> memberAddresses) {
+        try {
+            serviceMonitor.checkLoop();
+            List<String> followerAddresses = node.isLeader(false)
+                    ? memberAddresses.stream()
+                            .filter(peer -> !peer.equals(context.address()))
+                            .toList()
+                    : List.of();
+            boolean isHandoverDue = Utils.monotonicMs() >= nextHandoverMillis;
+            serviceMonitor.checkFollowers(followerAddresses, bridge.getAppliedIndex(), (peer, reason) -> {
+                if (isHandoverDue) {
+                    nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
+                    Thread.startVirtualThread(() -> tryHandOver(peer, reason));
+                }
+            });
         } catch (RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }

@@ -140,6 +140,9 @@ final class MemberService implements AutoCloseable {
     /** Returns the response, or null if it is sent later through {@code reply}. */
     private static @Nullable Message dispatchRequest(RaftMember member, Message request, RpcRequestClosure reply) {
         if (request instanceof ProbeRequest probe) {
+            if (member.getGate().isOpen()) {
+                member.recordLogState(probe.getLogState());
+            }
             if (probe.getYieldedTerm() != 0) {
                 member.onLeaderYielded(probe.getYieldedTerm());
             }
@@ -166,9 +169,21 @@ final class MemberService implements AutoCloseable {
                         .setSuccess(false)
                         .setTerm(termFloor)
                         .build();
+            case AppendEntriesRequest append
+            when member.stopIfDiverged(append.getTerm(), append.getPrevLogIndex(), append.getPrevLogTerm())
+                    || (append.getEntriesCount() > 0
+                            && member.stopIfDiverged(
+                                    append.getTerm(),
+                                    append.getPrevLogIndex() + 1,
+                                    append.getEntries(0).getTerm())) -> createRefusal("this member has diverged");
             case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, reply);
             case InstallSnapshotRequest install
             when install.getTerm() < termFloor -> createRefusal("the term has ended");
+            case InstallSnapshotRequest install
+            when member.stopIfDiverged(
+                    install.getTerm(),
+                    install.getMeta().getLastIncludedIndex(),
+                    install.getMeta().getLastIncludedTerm()) -> createRefusal("this member has diverged");
             case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, reply);
             case RequestVoteRequest vote
             when !gate.allowsVoteRequest(vote) -> createRefusal("the candidate is below the floor of the vote gate");

@@ -188,7 +188,10 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
         RaftMember current = member;
         if (current != null) {
             LoggerFactory.getLogger(RaftEditLog.class).warn("An operator has overridden the vote gate");
-            current.getGate().overrideGate();
+            // The node's lock is held across syncs, so the event loop must not wait for it.
+            context.createThreadFactory("raft-override")
+                    .newThread(current::overrideVoteGate)
+                    .start();
         }
     }
 

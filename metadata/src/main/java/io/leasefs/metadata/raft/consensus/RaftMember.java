@@ -16,6 +16,7 @@ import io.leasefs.metadata.raft.jraft.MemberNode;
 import io.leasefs.metadata.raft.storage.DiskReserve;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.RestartTracker;
+import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.wire.Membership;
@@ -23,6 +24,7 @@ import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -40,6 +42,9 @@ final class RaftMember implements AutoCloseable {
     private static final String GROUP_ID = "metadata";
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
+    /** Applies if the wall clock is behind the one of an earlier jump. */
+    private static final long MIN_OVERRIDE_TERM_STEP = 100;
+
     private final MemberContext context;
     private final StoredState state;
     private final VoteGate gate;
@@ -50,6 +55,7 @@ final class RaftMember implements AutoCloseable {
     private final AdmissionControl admissionControl;
     private final StateMachineBridge bridge;
     private final MemberNode node;
+    private final ServiceMonitor serviceMonitor;
     private final LeadershipMonitor leadershipMonitor;
     private final SlowLinkDetector slowLinkDetector;
     private final LogManager logManager;
@@ -93,8 +99,9 @@ final class RaftMember implements AutoCloseable {
         commitIndex = node::getCommitIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         slowLinkDetector = new SlowLinkDetector(context.address(), transport);
-        leadershipMonitor =
-                new LeadershipMonitor(context, node, state, bridge, admissionControl, administrator, slowLinkDetector);
+        serviceMonitor = new ServiceMonitor(context.loop(), stateMachine, transport, state);
+        leadershipMonitor = new LeadershipMonitor(
+                context, node, state, bridge, admissionControl, administrator, slowLinkDetector, serviceMonitor);
         membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
         gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
@@ -143,6 +150,42 @@ final class RaftMember implements AutoCloseable {
         return gate;
     }
 
+    /**
+     * Absent members may have used any of the next terms, and entries with equal terms and indexes pass for equal. So the
+     * term jumps to the wall clock in milliseconds, as at a restore. It blocks.
+     */
+    void overrideVoteGate() {
+        if (!gate.isOpen() || gate.findAlert(lastSeenPosition).isPresent()) {
+            long knownTerm = Math.max(state.getTerm(), gate.getTermFloor());
+            node.raiseTerm(Math.max(System.currentTimeMillis(), knownTerm + MIN_OVERRIDE_TERM_STEP));
+        }
+        gate.overrideGate();
+    }
+
+    void recordLogState(LogState logState) {
+        state.recordLogState(logState);
+    }
+
+    /**
+     * Returns whether the entry at {@code index} of the leader of {@code leaderTerm} rules out one that this member knows to
+     * be committed, as after an override. JRaft cannot undo an applied entry, so the member then stops, and is refilled.
+     */
+    boolean stopIfDiverged(long leaderTerm, long index, long term) {
+        if (!node.contradictsCommittedEntry(leaderTerm, index, term)) {
+            return false;
+        }
+        var failure = new IOException(
+                "the leader of term %d lacks entries that this server has applied. The next start moves this server's state to damaged/, and refills it"
+                        .formatted(leaderTerm));
+        try {
+            state.markDiverged();
+        } catch (IOException e) {
+            failure.addSuppressed(e);
+        }
+        context.onFatalError().accept(failure);
+        return true;
+    }
+
     RestartTracker getRestartTracker() {
         return restartTracker;
     }
@@ -161,7 +204,9 @@ final class RaftMember implements AutoCloseable {
 
     /** Reports the last entry in memory, because it may still commit. */
     ProbeResponse answerProbe() {
-        return gate.createResponse(state.getTerm(), getLastPosition(false))
+        ProbeResponse.Builder response = gate.createResponse(state.getTerm(), getLastPosition(false));
+        Optional.ofNullable(serviceMonitor.getContacts()).ifPresent(response::setContacts);
+        return response.setHasLostEntries(state.hasLostEntries())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
@@ -209,7 +254,7 @@ final class RaftMember implements AutoCloseable {
         if (status.getLeaderAddress().isEmpty()) {
             gate.findAlert(lastSeenPosition).ifPresent(status::addAlerts);
         }
-        status.addAllAlerts(admissionControl.getAlerts());
+        status.addAllAlerts(admissionControl.getAlerts()).addAllAlerts(serviceMonitor.getAlerts());
         imageScheduler.describeImage(status.setLogBytes(state.getLog().getSizeBytes()));
         List<String> members = membership.getAddressesList();
         if (!members.contains(context.address())) {
@@ -291,11 +336,20 @@ final class RaftMember implements AutoCloseable {
 
     /** Includes the configured addresses, because all members that an old disk names may have been replaced. */
     private void probePeers() {
-        gate.finishRound();
         Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
                 .distinct()
                 .filter(peer -> !peer.equals(context.address()))
-                .forEach(peer -> transport.probePeer(peer).thenAccept(response -> gate.recordResponse(peer, response)));
+                .forEach(peer -> transport.probePeer(peer).thenAccept(response -> recordResponse(peer, response)));
+    }
+
+    private void recordResponse(String peer, ProbeResponse response) {
+        if (response.getHasLostEntries()
+                && !state.hasLostEntries()
+                && response.getLastLogIndex() < lastSeenPosition.index()) {
+            gate.recordStalePeer(peer);
+        } else {
+            gate.recordResponse(peer, response);
+        }
     }
 
     /** Stops the node. The event loop must still run. */

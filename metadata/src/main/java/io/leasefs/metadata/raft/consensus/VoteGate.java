@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * It opens once enough other members have answered a probe to overlap every majority that this member was part of.
  * Their greatest term and log position become floors: the member neither stands for nor supports a candidacy below
  * them. A member that knows it has lost state does not count, so damage to a majority elects nobody.
+ * A member whose own gate is closed counts only if all members have answered, because two old disks would otherwise vouch
+ * for each other while the only current one is offline.
  *
  * <p>The member's own membership may be old too. The majorities are therefore those of the latest membership in any
  * response, and of both its lists during a change. A change commits in a majority of the previous members, so responses
@@ -32,20 +36,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The class performs no I/O and reads no clock. Any thread may call it.
  */
 final class VoteGate {
-    /**
-     * Probe rounds for which silent members are awaited if the quorum includes unverified ones. Two members of five
-     * that return together with old disks would otherwise open each other's gates before a slower member with a current
-     * disk has answered.
-     */
-    static final int GRACE_ROUND_COUNT = 20;
-
     private final String address;
 
     private final Condition initialCondition;
     private final Map<String, Condition> conditionsByPeer = new HashMap<>();
+    private final Set<String> stalePeers = new TreeSet<>();
     private boolean isOpen;
     private Membership membership = Membership.getDefaultInstance();
-    private int roundsWithQuorum;
     private long termFloor;
     private LogPosition logFloor = LogPosition.EMPTY;
     private String logFloorSource = "";
@@ -71,6 +68,7 @@ final class VoteGate {
         if (isOpen) {
             return;
         }
+        stalePeers.remove(peerAddress);
         conditionsByPeer.put(peerAddress, response.getCondition());
         termFloor = Math.max(termFloor, response.getTerm());
         var position = new LogPosition(response.getLastLogTerm(), response.getLastLogIndex());
@@ -80,18 +78,19 @@ final class VoteGate {
         }
         if (Memberships.ORDER.compare(response.getMembership(), membership) > 0) {
             membership = response.getMembership();
-            roundsWithQuorum = 0;
         }
         boolean hasAllResponses = conditionsByPeer.keySet().containsAll(listPeers());
         isOpen = hasQuorum(Condition.VERIFIED::equals)
                 || (hasAllResponses && (hasQuorum(VoteGate::isCounted) || isFirstStart()));
     }
 
-    /** Reports that one probe interval has passed. */
-    synchronized void finishRound() {
-        if (!isOpen && hasQuorum(VoteGate::isCounted) && ++roundsWithQuorum >= GRACE_ROUND_COUNT) {
-            isOpen = true;
-        }
+    /**
+     * Records that a peer's log is known to have lost entries, which this member may hold. Its response counts as none,
+     * so that this member's log is not overwritten.
+     */
+    synchronized void recordStalePeer(String peerAddress) {
+        conditionsByPeer.remove(peerAddress);
+        stalePeers.add(peerAddress);
     }
 
     /** Opens a closed gate with the floors known so far, or drops the log floor of an open one. */
@@ -135,6 +134,14 @@ final class VoteGate {
 
     /** Returns why this member, which knows no leader and whose log ends at {@code position}, does not vote. */
     synchronized Optional<Alert> findAlert(LogPosition position) {
+        if (!isOpen && !stalePeers.isEmpty()) {
+            return Optional.of(
+                    Alerts.createAlert(
+                            "vote_gate_closed",
+                            "metadata server %s does not vote: it has a longer log than %s, whose logs have lost entries"
+                                    .formatted(address, String.join(", ", stalePeers)),
+                            "Stop the named servers, put their newest data directories back, and start them. `leasefs admin accept-metadata-loss` would discard this server's log instead."));
+        }
         if (!isOpen) {
             String awaitedPeers = listPeers().stream()
                     .filter(peer -> !isCounted(conditionsByPeer.get(peer)))

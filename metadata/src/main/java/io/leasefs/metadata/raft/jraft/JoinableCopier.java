@@ -1,11 +1,13 @@
 package io.leasefs.metadata.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
 
 /**
  * A snapshot download whose {@link #join} waits for its thread even after a cancellation. JRaft's returns at once,
@@ -51,6 +53,10 @@ public class JoinableCopier extends LocalSnapshotCopier {
             if (isOk()) {
                 RaftInternals.copySnapshot(this);
             }
+        } catch (RuntimeException e) {
+            // JRaft would count the download as running forever, refuse all later ones, and hang at its shutdown.
+            LoggerFactory.getLogger(JoinableCopier.class).warn("An image download has failed", e);
+            setError(RaftError.EINTERNAL, "the download has failed");
         } finally {
             copyPermit.release();
         }

@@ -65,6 +65,22 @@ public final class MemberNode extends NodeImpl {
         RaftInternals.startPreVoteAndUnlock(this);
     }
 
+    /** Steps down, and stores {@code term} unless the node is past it. */
+    public void raiseTerm(long term) {
+        RaftInternals.increaseTerm(this, term);
+    }
+
+    /** Returns whether the log of a current leader, with an entry of {@code term} at {@code index}, lacks a committed entry. */
+    public boolean contradictsCommittedEntry(long leaderTerm, long index, long term) {
+        // Read before the term, because only a leader of that term or a later one must hold the entry.
+        long commitIndex = getCommitIndex();
+        if (index == 0 || index > commitIndex || leaderTerm < termStorage.getTerm() || leaderTerm == getLastLogTerm()) {
+            return false;
+        }
+        long commitTerm = getLogManager().getTerm(commitIndex);
+        return commitTerm != 0 && term != 0 && (index == commitIndex ? term != commitTerm : term > commitTerm);
+    }
+
     /** Returns whether this member is casting a vote, or has cast one in a ballot that may still yield a leader. */
     public boolean isSupportingCandidate() {
         return pendingVoteCount.get() > 0

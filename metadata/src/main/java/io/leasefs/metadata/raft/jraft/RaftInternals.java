@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
@@ -43,6 +44,7 @@ final class RaftInternals {
     private static final Method RETAIN_SNAPSHOT = findMethod(LocalSnapshotStorage.class, "ref", long.class);
     private static final Method RESET_LEADER_ID =
             findMethod(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+    private static final Method INCREASE_TERM = findMethod(NodeImpl.class, "increaseTermTo", long.class, Status.class);
     private static final Method PRE_VOTE = findMethod(NodeImpl.class, "preVote");
     private static final Method START_COPY = findMethod(LocalSnapshotCopier.class, "startCopy");
 
@@ -56,6 +58,10 @@ final class RaftInternals {
     /** The caller holds the node's write lock, and this method releases it. */
     static void startPreVoteAndUnlock(NodeImpl node) {
         invokeMethod(PRE_VOTE, node);
+    }
+
+    static void increaseTerm(NodeImpl node, long term) {
+        invokeMethod(INCREASE_TERM, node, term, new Status(RaftError.EHIGHERTERMREQUEST, "the term is raised"));
     }
 
     static void copySnapshot(LocalSnapshotCopier copier) {

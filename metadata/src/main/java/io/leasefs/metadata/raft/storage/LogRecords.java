@@ -92,7 +92,12 @@ final class LogRecords {
 
     private boolean isFirstRecordOfAppend(int offset) {
         int length = verifyRecord(offset);
-        return length != INVALID_LENGTH && content[offset + HEADER_BYTES + length] == FIRST_TERMINATOR;
+        return length != INVALID_LENGTH && hasFirstTerminator(offset, length);
+    }
+
+    /** Returns whether the valid record at {@code offset}, with a payload of {@code length} bytes, starts an append. */
+    boolean hasFirstTerminator(int offset, int length) {
+        return content[offset + HEADER_BYTES + length] == FIRST_TERMINATOR;
     }
 
     private boolean isZeroRange(int startOffset, int endOffset) {

@@ -66,12 +66,16 @@ final class LogSegment implements Closeable {
     }
 
     /** Verifies every record and passes its entry to {@code visitor}. Only the last segment may have a torn tail. */
-    void loadEntries(boolean isLastSegment, Consumer<LogEntry> visitor) throws IOException {
+    void loadEntries(boolean isLastSegment, StorageDevice device, Consumer<LogEntry> visitor) throws IOException {
         byte[] content = Files.readAllBytes(file);
         var records = new LogRecords(content);
         int offset = 0;
+        int lastAppendOffset = 0;
         for (int length; (length = records.verifyRecord(offset)) != LogRecords.INVALID_LENGTH; ) {
             visitor.accept(decodePayload(content, offset, length, getNextIndex()));
+            if (records.hasFirstTerminator(offset, length)) {
+                lastAppendOffset = offset;
+            }
             offset += LogRecords.OVERHEAD_BYTES + length;
             offsets.add(offset);
         }
@@ -81,6 +85,14 @@ final class LogSegment implements Closeable {
             }
             logger.warn("Dropping a torn tail of {} bytes from {}", content.length - offset, file);
             writeChannel.truncate(offset);
+        }
+        if (isLastSegment) {
+            // If a process died between a failed sync and its truncation, these pages are cached, clean and not on the
+            // disk.
+            writeRecords(
+                    ByteBuffer.wrap(content).slice(lastAppendOffset, offset - lastAppendOffset),
+                    lastAppendOffset,
+                    device);
         }
         // A killed process may have left these entries in the page cache only.
         writeChannel.force(true);

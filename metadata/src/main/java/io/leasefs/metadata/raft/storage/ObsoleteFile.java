@@ -39,17 +39,21 @@ public final class ObsoleteFile implements Closeable {
         }
     }
 
-    /** Frees all blocks but those of the last step, if the file has no name left. It blocks. */
+    /** Frees all blocks but those of the last step, if the file has no name left and no reader. It blocks. */
     public void freeBlocks(BooleanSupplier isCancelled) throws IOException {
-        if (!isUnlinked()) {
+        if (!isUnreachable()) {
             return;
         }
-        while (channel.size() > STEP_BYTES && !isCancelled.getAsBoolean()) {
-            channel.truncate(channel.size() - STEP_BYTES);
+        while (getSizeBytes() > STEP_BYTES && !isCancelled.getAsBoolean()) {
+            channel.truncate(getSizeBytes() - STEP_BYTES);
             // A journaling file system discards at a commit.
             channel.force(false);
             Uninterruptibles.sleepUninterruptibly(STEP_INTERVAL);
         }
+    }
+
+    long getSizeBytes() throws IOException {
+        return channel.size();
     }
 
     @Override
@@ -58,12 +62,14 @@ public final class ObsoleteFile implements Closeable {
     }
 
     /** An operator may add a hard link at any time, and Java has no fstat, so the descriptor is inspected in /proc. */
-    private boolean isUnlinked() throws IOException {
+    private boolean isUnreachable() throws IOException {
         for (Path descriptor : MoreFiles.listFiles(Path.of("/proc/self/fd"))) {
             try {
                 Map<String, Object> attributes = Files.readAttributes(descriptor, "unix:fileKey,nlink");
                 if (fileKey.equals(attributes.get("fileKey"))) {
-                    return Objects.equals(attributes.get("nlink"), 0);
+                    return Objects.equals(attributes.get("nlink"), 0)
+                            && FileLeases.isOnlyDescriptor(
+                                    Integer.parseInt(descriptor.getFileName().toString()));
                 }
             } catch (NoSuchFileException _) {
                 // Another descriptor was closed after the listing.

@@ -64,7 +64,7 @@ public final class SegmentLog implements LogStorage {
             if (previous != null && previous.getNextIndex() != segment.getFirstIndex()) {
                 throw new IOException("%s does not continue at log index %d".formatted(file, previous.getNextIndex()));
             }
-            segment.loadEntries(file.equals(files.getLast()), this::collectConfiguration);
+            segment.loadEntries(file.equals(files.getLast()), device, this::collectConfiguration);
             if (segment.getSizeBytes() == 0 && file.equals(files.getLast())) {
                 deleteSegment(segment);
             }

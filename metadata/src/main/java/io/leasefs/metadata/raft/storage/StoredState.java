@@ -15,6 +15,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.UnsupportedFormatException;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.RaftSettings;
+import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +38,8 @@ public final class StoredState implements JRaftServiceFactory {
     private static final String DAMAGED_DIRECTORY = "damaged";
     private static final String IMPORT_DIRECTORY = "import";
     private static final String MARKER_FILE = "incomplete";
+    private static final String LOSS_FILE = "lost-entries";
+    private static final String DIVERGENCE_FILE = "diverged";
     private static final String TERM_FILE = "term";
     private static final String LOG_DIRECTORY = "log";
     private static final String IMAGE_DIRECTORY = "images";
@@ -48,10 +51,15 @@ public final class StoredState implements JRaftServiceFactory {
     private final Optional<Path> latestSnapshot;
     private @Nullable Runnable initialImageInstaller;
     private volatile boolean isIncomplete;
+    private volatile boolean hasLostEntries;
 
     private StoredState(Path directory, MemberContext context, LogStateMachine stateMachine) throws IOException {
         this.directory = directory;
         isIncomplete = Files.exists(directory.resolve(MARKER_FILE));
+        hasLostEntries = Files.exists(directory.resolve(LOSS_FILE));
+        if (Files.exists(directory.resolve(DIVERGENCE_FILE))) {
+            throw new IOException("it holds applied entries that the leader lacks");
+        }
         termFile = new TermFile(directory.resolve(TERM_FILE), context.device(), context.onFatalError());
         imageStore = new ImageStore(
                 directory.resolve(IMAGE_DIRECTORY), RaftSettings.createRaftOptions(), context.imageVerifier());
@@ -170,6 +178,36 @@ public final class StoredState implements JRaftServiceFactory {
     public void markComplete() throws IOException {
         DurableFiles.deletePath(directory.resolve(MARKER_FILE));
         isIncomplete = false;
+    }
+
+    /** Makes the next start treat this state as damaged. */
+    public void markDiverged() throws IOException {
+        DurableFiles.replaceFile(directory.resolve(DIVERGENCE_FILE), new byte[0]);
+    }
+
+    /** Returns whether a leader of this log has found that it lacks committed entries. */
+    public boolean hasLostEntries() {
+        return hasLostEntries;
+    }
+
+    /** Keeps a leader's finding with the log that it concerns. It blocks only if the finding has changed. */
+    public void recordLogState(LogState logState) {
+        if (logState == (hasLostEntries ? LogState.INTACT : LogState.LOST_ENTRIES)) {
+            storeLoss(logState == LogState.LOST_ENTRIES);
+        }
+    }
+
+    private synchronized void storeLoss(boolean isLost) {
+        hasLostEntries = isLost;
+        try {
+            if (isLost) {
+                DurableFiles.replaceFile(directory.resolve(LOSS_FILE), new byte[0]);
+            } else {
+                DurableFiles.deletePath(directory.resolve(LOSS_FILE));
+            }
+        } catch (IOException e) {
+            logger.warn("Cannot update {}: {}", directory.resolve(LOSS_FILE), e.toString());
+        }
     }
 
     /** Returns, once, the action that installs the image that was read at the start. */

@@ -4,10 +4,12 @@ import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.raft.StorageDevice;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -178,13 +180,15 @@ class DiskFaultTest {
     void refusesEntriesOnNearlyFullDisksAndMovesLeadershipToMemberWithSpace() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             group.commitEntries(1);
-            group.members.forEach(member -> member.usableBytes = 1 << 20);
-            waitUntil(
-                    "the disks are measured",
-                    () -> group.members.stream()
-                            .allMatch(member ->
-                                    member.findAlert("metadata_disk_full").isPresent()));
+            group.assertAcknowledgedEntriesEverywhere();
             TestMember leader = group.waitForLeader();
+            // The leader's disk fills last. It would otherwise hand over to a member that has not measured its own yet.
+            for (TestMember member : Iterables.concat(group.getOtherMembers(leader), List.of(leader))) {
+                member.usableBytes = 1 << 20;
+                waitUntil(
+                        "the disk is measured",
+                        () -> member.findAlert("metadata_disk_full").isPresent());
+            }
 
             assertThat(leader.proposeEntry("refused").getCode()).isEqualTo(ErrorCode.NO_SPACE);
             TestMember successor = group.getOtherMembers(leader).getFirst();
@@ -230,6 +234,20 @@ class DiskFaultTest {
             group.waitForLeader().stop();
 
             assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+        }
+    }
+
+    @Test
+    void givesUpTheReserveToStoreATermOnAFullDisk() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            TestMember follower = group.getOtherMembers(group.waitForLeader()).getFirst();
+            waitUntil("the reserve exists", () -> Files.exists(follower.directory.resolve("reserve")));
+            follower.failsNextTermWrite.set(true);
+
+            group.transferLeadership(follower);
+
+            assertThat(follower.fatalError).isNull();
         }
     }
 }

@@ -155,6 +155,21 @@ final class ImageDownloadTest {
         assertThat(requestedAddresses).containsOnly("[::1]:12000");
     }
 
+    @Test
+    void downloadEndsWithAnErrorIfItsThreadThrows(@TempDir Path sourceDirectory, @TempDir Path targetDirectory)
+            throws Exception {
+        var target = new ImageStore(targetDirectory, raftOptions, _ -> {
+            throw new IllegalStateException("injected failure");
+        });
+        assertThat(target.init(null)).isTrue();
+
+        try (SnapshotReader reader = createSource(sourceDirectory, "127.0.0.1").open()) {
+            SnapshotCopier copier = target.startToCopyFrom(reader.generateURIForCopy(), createOptions());
+            copier.join();
+            assertThat(copier.isOk()).isFalse();
+        }
+    }
+
     private ImageStore createSource(Path directory, String host) throws IOException {
         var source = new ImageStore(directory, raftOptions, _ -> {});
         ImageStore.createSnapshot(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.wire.Contacts;
+import io.leasefs.metadata.wire.LogState;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +23,8 @@ final class ListStateMachine implements LogStateMachine {
     final AtomicInteger loadedImageCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile boolean hasLed;
+    volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
+    volatile Contacts contacts = Contacts.getDefaultInstance();
     volatile CompletableFuture<Void> applyRelease = CompletableFuture.completedFuture(null);
     volatile boolean writesBadImages;
     volatile CompletableFuture<Void> imageRelease = CompletableFuture.completedFuture(null);
@@ -42,6 +46,16 @@ final class ListStateMachine implements LogStateMachine {
     public void onLeaderStop() {
         assertThat(leaderTerm).isPositive();
         leaderTerm = 0;
+    }
+
+    @Override
+    public Contacts getContacts() {
+        return contacts;
+    }
+
+    @Override
+    public LogState getLogState() {
+        return leaderTerm > 0 ? logState : LogState.LOG_STATE_UNKNOWN;
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -299,5 +301,15 @@ class MembershipTest {
         waitUntil(
                 "the membership commits",
                 () -> group.waitForLeader().setMembers(members).isEmpty());
+    }
+
+    @Test
+    @ExpectedFailure("the directory of a shrunk group cannot be told from an old copy of a group that has grown")
+    void soleMemberRestartsWithItsOldConfiguration() {
+        TestMember member = group.waitForLeader();
+        setMembers(List.of(member));
+        group.members.forEach(TestMember::stop);
+
+        assertThatCode(member::start).doesNotThrowAnyException();
     }
 }

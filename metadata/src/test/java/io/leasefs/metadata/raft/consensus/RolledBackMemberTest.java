@@ -2,19 +2,25 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.metadata.wire.LogState;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolledBackMemberTest {
     @TempDir
@@ -125,14 +131,142 @@ class RolledBackMemberTest {
         }
     }
 
+    /** To the four members, this is the same as a restart with current disks. */
     @Test
-    void fourMembersOfFiveRestartWithoutTheFifth() throws IOException {
+    void twoOldDisksOfFiveWaitForTheOnlyCurrentMember() throws IOException {
         try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
             group.commitEntries(3);
             group.assertAcknowledgedEntriesEverywhere();
+            Path firstDisk = group.members.get(0).createSpareDisk(false);
+            Path secondDisk = group.members.get(1).createSpareDisk(false);
+            group.members.subList(2, 4).forEach(TestMember::stop);
+            group.commitEntries(3);
             group.members.forEach(TestMember::stop);
+            group.members.get(0).stopAndReplaceDisk(firstDisk);
+            group.members.get(1).stopAndReplaceDisk(secondDisk);
 
             TestGroup.startMembers(group.members.subList(0, 4));
+
+            group.assertNoElection();
+            group.members.getLast().start();
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void fourMembersOfFiveRestartWithoutTheFifthAfterOverrides() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            restartAllButLastMember(group);
+            long roundCount = group.members.get(3).getMaintenanceRoundCount();
+            waitUntil(
+                    "the members have probed", () -> group.members.get(3).getMaintenanceRoundCount() > roundCount + 1);
+
+            group.members.subList(0, 3).forEach(TestMember::overrideVoteGate);
+
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a restarted majority cannot prove that its disks are current")
+    void restartedMajorityOfThreeElectsWithoutTheThird() throws IOException {
+        assertRestartedMajorityElects(3);
+    }
+
+    @Test
+    @ExpectedFailure("a restarted majority cannot prove that its disks are current")
+    void restartedMajorityOfFiveElectsWithoutTheFifth() throws IOException {
+        assertRestartedMajorityElects(5);
+    }
+
+    private void assertRestartedMajorityElects(int memberCount) throws IOException {
+        try (var group = new TestGroup(directory, memberCount, TestGroup.NO_IMAGES)) {
+            restartAllButLastMember(group);
+
+            assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+        }
+    }
+
+    private static void restartAllButLastMember(TestGroup group) throws IOException {
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+        group.members.forEach(TestMember::stop);
+        TestGroup.startMembers(group.getOtherMembers(group.members.getLast()));
+    }
+
+    /** The last member returns with entries that the override has given up. If it was only cut off, it has applied them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void memberThatReturnsAfterAnOverrideTakesTheNewLog(boolean isRestarted) throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember wipedMember = group.members.get(0);
+            TestMember absentMember = group.members.get(2);
+            group.transferLeadership(group.members.get(1));
+            group.members.get(1).stop();
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.acknowledgedEntries.subList(3, 6).clear();
+            long lostTerm = absentMember.getStatus().getTerm();
+            absentMember.isIsolated = true;
+            if (isRestarted) {
+                absentMember.stop();
+            }
+            wipedMember.stopAndReplaceDisk(wipedMember.createSpareDisk(true));
+            TestGroup.startMembers(group.members.subList(0, 2));
+
+            group.members.subList(0, 2).forEach(TestMember::overrideVoteGate);
+            group.commitEntries(6);
+            assertThat(group.waitForLeader().getStatus().getTerm()).isGreaterThan(lostTerm);
+            absentMember.isIsolated = false;
+            if (!isRestarted) {
+                waitUntil("the diverged member stops", () -> absentMember.fatalError != null);
+                absentMember.stop();
+            }
+            absentMember.start();
+
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(Files.exists(absentMember.directory.resolve("damaged"))).isEqualTo(!isRestarted);
+        }
+    }
+
+    @Test
+    void newestDirectoriesCanBePutBackOneAtATime() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            List<Path> disks = new ArrayList<>();
+            for (TestMember member : group.members) {
+                disks.add(member.createSpareDisk(false));
+            }
+            group.commitEntries(20);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            for (int index = 0; index < 3; index++) {
+                TestMember member = group.members.get(index);
+                Path newestDisk = Files.move(member.directory, directory.resolve("newest-" + index));
+                member.stopAndReplaceDisk(disks.set(index, newestDisk));
+                member.start();
+                member.stateMachine.logState = LogState.LOST_ENTRIES;
+            }
+            waitUntil(
+                    "all members know of the loss",
+                    () -> group.members.stream()
+                            .allMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
+
+            for (int index = 0; index < 3; index++) {
+                TestMember member = group.members.get(index);
+                member.stopAndReplaceDisk(disks.get(index));
+                member.start();
+                if (index < 2) {
+                    waitUntil(
+                            "it protects its log",
+                            () -> member.findAlert("vote_gate_closed")
+                                    .filter(alert -> alert.getCause().contains("have lost entries"))
+                                    .isPresent());
+                }
+            }
 
             group.assertAcknowledgedEntriesEverywhere();
         }

@@ -29,7 +29,6 @@ public final class TestGroup implements AutoCloseable {
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
     private static final int ELECTION_ATTEMPT_COUNT = 10;
 
-    /** The attempts together outlast the grace period of the vote gate. */
     private static final int ROUNDS_PER_ATTEMPT = 3;
 
     /** Differs between groups, so that the handshake refuses a member of another test. */

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -71,6 +72,8 @@ final class TestMember implements StorageDevice {
 
     /** Delays each write of the term file, as a slow disk does. */
     volatile long termWriteDelayMillis;
+
+    final AtomicBoolean failsNextTermWrite = new AtomicBoolean();
 
     /** The members that this member's new connections reach in place of those at the given addresses. */
     final Map<String, TestMember> misroutedAddresses = new ConcurrentHashMap<>();
@@ -251,7 +254,7 @@ final class TestMember implements StorageDevice {
     }
 
     void overrideVoteGate() {
-        CompletableFuture.runAsync(log::overrideVoteGate, getLoop()).join();
+        log.getMember().overrideVoteGate();
     }
 
     List<Path> listFiles(String subdirectory) {
@@ -288,6 +291,9 @@ final class TestMember implements StorageDevice {
     @Override
     public void writeTermFile(Path file, byte[] payload) throws IOException {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(termWriteDelayMillis));
+        if (failsNextTermWrite.getAndSet(false)) {
+            throw new IOException("No space left on device");
+        }
         StorageDevice.LOCAL.writeTermFile(file, payload);
     }
 
@@ -310,7 +316,8 @@ final class TestMember implements StorageDevice {
         public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
             if (responseDelayMillis > 0) {
                 options = options.withExecutor(
-                        CompletableFuture.delayedExecutor(responseDelayMillis, TimeUnit.MILLISECONDS));
+                                CompletableFuture.delayedExecutor(responseDelayMillis, TimeUnit.MILLISECONDS))
+                        .withDeadline(options.getDeadline().offset(-responseDelayMillis, TimeUnit.MILLISECONDS));
             }
             ClientCall<Q, R> call = channel.newCall(
                     method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);

@@ -31,12 +31,6 @@ class VoteGateTest {
                 .build();
     }
 
-    private static void finishGracePeriod(VoteGate gate) {
-        for (int round = 0; round < VoteGate.GRACE_ROUND_COUNT; round++) {
-            gate.finishRound();
-        }
-    }
-
     private static VoteGate createOpenGate() {
         VoteGate gate = createGate(3, Condition.INCOMPLETE);
         gate.recordResponse("b", createResponse(Condition.VERIFIED, 5, FLOOR));
@@ -46,29 +40,25 @@ class VoteGateTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1, UNVERIFIED, '', true, true",
-        "3, UNVERIFIED, VERIFIED, false, false",
-        "3, UNVERIFIED, UNVERIFIED UNVERIFIED, true, true",
-        "3, UNVERIFIED, VERIFIED INCOMPLETE, false, false",
-        "3, UNVERIFIED, BLANK BLANK, false, false",
-        "3, INCOMPLETE, UNVERIFIED UNVERIFIED, true, true",
-        "3, INCOMPLETE, BLANK BLANK, false, false",
-        "3, BLANK, BLANK, false, false",
-        "3, BLANK, BLANK BLANK, true, true",
-        "3, BLANK, BLANK INCOMPLETE, false, false",
-        "5, BLANK, BLANK BLANK BLANK, false, false",
-        "5, UNVERIFIED, VERIFIED VERIFIED, false, false",
-        "5, UNVERIFIED, VERIFIED VERIFIED VERIFIED, true, true",
-        "5, UNVERIFIED, VERIFIED VERIFIED UNVERIFIED, false, true",
-        "5, INCOMPLETE, UNVERIFIED UNVERIFIED UNVERIFIED INCOMPLETE, true, true",
-        "5, INCOMPLETE, VERIFIED VERIFIED INCOMPLETE INCOMPLETE, false, false"
+        "1, UNVERIFIED, '', true",
+        "3, UNVERIFIED, VERIFIED, false",
+        "3, UNVERIFIED, UNVERIFIED UNVERIFIED, true",
+        "3, UNVERIFIED, VERIFIED INCOMPLETE, false",
+        "3, UNVERIFIED, BLANK BLANK, false",
+        "3, INCOMPLETE, UNVERIFIED UNVERIFIED, true",
+        "3, INCOMPLETE, BLANK BLANK, false",
+        "3, BLANK, BLANK, false",
+        "3, BLANK, BLANK BLANK, true",
+        "3, BLANK, BLANK INCOMPLETE, false",
+        "5, BLANK, BLANK BLANK BLANK, false",
+        "5, UNVERIFIED, VERIFIED VERIFIED, false",
+        "5, UNVERIFIED, VERIFIED VERIFIED VERIFIED, true",
+        "5, UNVERIFIED, VERIFIED VERIFIED UNVERIFIED, false",
+        "5, INCOMPLETE, UNVERIFIED UNVERIFIED UNVERIFIED INCOMPLETE, true",
+        "5, INCOMPLETE, VERIFIED VERIFIED INCOMPLETE INCOMPLETE, false"
     })
     void opensOnlyWhenResponsesOverlapEveryMajority(
-            int memberCount,
-            Condition ownCondition,
-            String responses,
-            boolean opensAtOnce,
-            boolean opensAfterGracePeriod) {
+            int memberCount, Condition ownCondition, String responses, boolean isOpenExpected) {
         VoteGate gate = createGate(memberCount, ownCondition);
         char peer = 'b';
         for (String condition : Splitter.on(' ').omitEmptyStrings().split(responses)) {
@@ -78,9 +68,7 @@ class VoteGateTest {
             gate.recordResponse(String.valueOf(peer++), response);
         }
 
-        assertThat(gate.allowsVoteRequest(false, 9, FLOOR)).isEqualTo(opensAtOnce);
-        finishGracePeriod(gate);
-        assertThat(gate.allowsVoteRequest(false, 9, FLOOR)).isEqualTo(opensAfterGracePeriod);
+        assertThat(gate.allowsVoteRequest(false, 9, FLOOR)).isEqualTo(isOpenExpected);
     }
 
     @Test
@@ -88,7 +76,6 @@ class VoteGateTest {
         VoteGate gate = createGate(3, Condition.BLANK);
         gate.recordResponse("b", createResponse(Condition.BLANK, 0, LogPosition.EMPTY));
         gate.recordResponse("c", createResponse(Condition.VERIFIED, 4, FLOOR));
-        finishGracePeriod(gate);
 
         assertThat(gate.isOpen()).isFalse();
         assertThat(gate.findAlert(LogPosition.EMPTY).orElseThrow().getCause()).endsWith("waits for b (has no state)");
@@ -107,7 +94,6 @@ class VoteGateTest {
                         .setTerm(4))
                 .build();
         for (String peer : splitter.split(responders)) {
-            finishGracePeriod(gate);
             assertThat(gate.isOpen()).isFalse();
             gate.recordResponse(peer, response);
         }

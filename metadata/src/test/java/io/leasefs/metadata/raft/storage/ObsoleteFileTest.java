@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,21 +23,32 @@ class ObsoleteFileTest {
     void shrinksOnlyAFileThatHasNoNameLeft(
             boolean isDeleted, LinkTime linkTime, long expectedMebibytes, @TempDir Path directory) throws IOException {
         Path path = directory.resolve("image");
-        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.setLength(20 << 20);
-            if (linkTime == LinkTime.BEFORE_OPEN) {
+        Files.write(path, new byte[20 << 20]);
+        if (linkTime == LinkTime.BEFORE_OPEN) {
+            Files.createLink(directory.resolve("copy"), path);
+        }
+        try (var obsoleteFile = new ObsoleteFile(path)) {
+            if (linkTime == LinkTime.AFTER_OPEN) {
                 Files.createLink(directory.resolve("copy"), path);
             }
-            try (var obsoleteFile = new ObsoleteFile(path)) {
-                if (linkTime == LinkTime.AFTER_OPEN) {
-                    Files.createLink(directory.resolve("copy"), path);
-                }
-                if (isDeleted) {
-                    Files.delete(path);
-                }
-                obsoleteFile.freeBlocks(() -> false);
+            if (isDeleted) {
+                Files.delete(path);
             }
-            assertThat(file.length()).isEqualTo(expectedMebibytes << 20);
+            obsoleteFile.freeBlocks(() -> false);
+            assertThat(obsoleteFile.getSizeBytes()).isEqualTo(expectedMebibytes << 20);
+        }
+    }
+
+    @Test
+    void keepsADeletedFileThatIsStillBeingCopied(@TempDir Path directory) throws IOException {
+        Path path = Files.write(directory.resolve("image"), new byte[20 << 20]);
+        try (var obsoleteFile = new ObsoleteFile(path);
+                var reader = new RandomAccessFile(path.toFile(), "r")) {
+            Files.delete(path);
+
+            obsoleteFile.freeBlocks(() -> false);
+
+            assertThat(reader.length()).isEqualTo(20 << 20);
         }
     }
 }

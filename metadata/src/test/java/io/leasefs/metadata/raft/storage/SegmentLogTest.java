@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,19 @@ class SegmentLogTest {
         appendEntries(log, 1, entryCount, 1);
         log.shutdown();
         return DurableFiles.listDirectory(directory).getFirst();
+    }
+
+    /** Only a write makes the kernel repeat a write-back that has failed. */
+    @Test
+    void writesTheLastAppendAgainAtAStart() throws IOException {
+        Path segment = writeSegment(3);
+        byte[] content = Files.readAllBytes(segment);
+        Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+
+        openLog(1 << 20).shutdown();
+
+        assertThat(Files.getLastModifiedTime(segment).toMillis()).isPositive();
+        assertThat(segment).hasBinaryContent(content);
     }
 
     @Test

@@ -1,0 +1,113 @@
+package io.leasefs.metadata.raft.consensus;
+
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.raft.storage.StoredState;
+import io.leasefs.metadata.wire.Contacts;
+import io.leasefs.metadata.wire.LogState;
+import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.metadata.wire.ProbeResponse;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.Alert;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches what Raft's heartbeats do not show: whether the event loop runs, who reaches each member, whether the
+ * followers advance, and whether the log has lost entries. One thread calls the check methods, once per second.
+ */
+final class ServiceMonitor {
+    static final int MAX_STALLED_CHECK_COUNT = 10;
+
+    private final EventLoop loop;
+    private final LogStateMachine stateMachine;
+    private final PeerTransport transport;
+    private final StoredState state;
+    private volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
+    private final Map<String, Follower> followersByAddress = new HashMap<>();
+    private CompletableFuture<Contacts> sample = CompletableFuture.completedFuture(Contacts.getDefaultInstance());
+    private int stalledCheckCount;
+    private volatile @Nullable Contacts contacts;
+    private volatile List<Alert> alerts = List.of();
+
+    private static final class Follower {
+        final LagDetector lagDetector = new LagDetector();
+        IsolationDetector isolationDetector = new IsolationDetector();
+        CompletableFuture<ProbeResponse> probe = new CompletableFuture<>();
+    }
+
+    ServiceMonitor(EventLoop loop, LogStateMachine stateMachine, PeerTransport transport, StoredState state) {
+        this.state = state;
+        this.loop = loop;
+        this.stateMachine = stateMachine;
+        this.transport = transport;
+    }
+
+    /** Returns null if the event loop has stalled. Any thread may call it. */
+    @Nullable
+    Contacts getContacts() {
+        return contacts;
+    }
+
+    /** Any thread may call it. */
+    List<Alert> getAlerts() {
+        return alerts;
+    }
+
+    void checkLoop() {
+        if (sample.isDone()) {
+            contacts = sample.join();
+            stalledCheckCount = 0;
+            sample = CompletableFuture.supplyAsync(this::sampleStateMachine, loop);
+        } else if (++stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
+            contacts = null;
+        }
+    }
+
+    private Contacts sampleStateMachine() {
+        LogState newState = stateMachine.getLogState();
+        if (newState != logState) {
+            logState = newState;
+            Thread.startVirtualThread(() -> state.recordLogState(logState));
+        }
+        return stateMachine.getContacts();
+    }
+
+    /**
+     * Evaluates the probes of the previous check, and sends new ones.
+     *
+     * @param followerAddresses empty unless this member leads
+     * @param handover receives a follower that should lead, and the reason
+     */
+    void checkFollowers(List<String> followerAddresses, long appliedIndex, BiConsumer<String, String> handover) {
+        followersByAddress.keySet().retainAll(followerAddresses);
+        List<Alert> newAlerts = new ArrayList<>();
+        for (String address : followerAddresses) {
+            Follower follower = followersByAddress.computeIfAbsent(address, _ -> new Follower());
+            ProbeResponse response = follower.probe
+                    .exceptionally(_ -> ProbeResponse.getDefaultInstance())
+                    .getNow(ProbeResponse.getDefaultInstance());
+            follower.probe = transport.probePeer(
+                    address, ProbeRequest.newBuilder().setLogState(logState).build());
+            if (response.hasContacts()) {
+                follower.isolationDetector
+                        .checkContacts(contacts, response.getContacts())
+                        .ifPresent(reason -> handover.accept(address, reason));
+            } else {
+                follower.isolationDetector = new IsolationDetector();
+            }
+            // Release 0.1.0 reports neither a format version nor its applied index.
+            boolean isOldRelease = response.getTerm() > 0 && transport.getLogFormatVersion(address) == 0;
+            if (!isOldRelease) {
+                follower.lagDetector
+                        .checkLag(address, appliedIndex, response.getAppliedIndex())
+                        .ifPresent(newAlerts::add);
+            }
+        }
+        alerts = List.copyOf(newAlerts);
+    }
+}
