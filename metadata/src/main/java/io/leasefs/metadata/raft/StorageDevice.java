@@ -1,6 +1,10 @@
 package io.leasefs.metadata.raft;
 
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,8 +18,9 @@ public interface StorageDevice {
         channel.force(false);
     }
 
-    default void writeTermFile(Path file, byte[] payload) throws IOException {
-        DurableFiles.writeChecksummedFile(file, payload);
+    /** Writes and syncs the file that will replace the term file. */
+    default void writeTermFile(Path file, byte[] content) throws IOException {
+        Files.write(file, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     }
 
     /** Frees space that was set aside for a full disk, and returns whether there was any. */

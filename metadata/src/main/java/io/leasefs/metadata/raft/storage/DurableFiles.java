@@ -55,7 +55,7 @@ public final class DurableFiles {
 
     /** Replaces the content of {@code file} atomically. */
     static void replaceFile(Path file, byte[] content) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+        Path temporaryFile = getTemporaryFile(file);
         Files.write(temporaryFile, content);
         syncPath(temporaryFile);
         renamePath(temporaryFile, file);
@@ -63,9 +63,17 @@ public final class DurableFiles {
 
     /** Replaces {@code file} with the CRC32C of {@code payload}, followed by {@code payload}. */
     public static void writeChecksummedFile(Path file, byte[] payload) throws IOException {
+        replaceFile(file, addChecksum(payload));
+    }
+
+    static Path getTemporaryFile(Path file) {
+        return file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+    }
+
+    static byte[] addChecksum(byte[] payload) {
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + payload.length);
         content.putInt(Crc32c.computeChecksum(ByteBuffer.wrap(payload))).put(payload);
-        replaceFile(file, content.array());
+        return content.array();
     }
 
     static byte[] readChecksummedFile(Path file) throws IOException {

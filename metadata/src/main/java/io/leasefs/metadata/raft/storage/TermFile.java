@@ -61,7 +61,9 @@ public final class TermFile implements RaftMetaStorage {
 
     private boolean storeVote(long newTerm, PeerId candidate) {
         try {
-            device.writeTermFile(file, encodeVote(newTerm, candidate));
+            Path temporaryFile = DurableFiles.getTemporaryFile(file);
+            device.writeTermFile(temporaryFile, DurableFiles.addChecksum(encodeVote(newTerm, candidate)));
+            DurableFiles.renamePath(temporaryFile, file);
         } catch (IOException e) {
             onFatalError.accept(e);
             return false;
