@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.chunkserver.volume.DirectoryProbe;
 import io.leasefs.chunkserver.volume.NoUsableDiskException;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -56,8 +57,13 @@ public final class ChunkServerNode implements AutoCloseable {
 
     private ChunkServerNode() {}
 
-    /** Creates missing data directories, and then does what {@link ChunkServer#formatStorage} does. */
+    /**
+     * Creates missing data directories, and then does what {@link ChunkServer#formatStorage} does.
+     *
+     * @throws DirectoryProbe.SilentDirectoryException if a directory does not answer; its state is unknown, so none is formatted
+     */
     public static void formatStorage(ChunkServerConfig config) throws IOException {
+        DirectoryProbe.checkDirectories(config.dataDirectories());
         for (Path directory : config.dataDirectories()) {
             try {
                 createDirectoryDurably(directory.toAbsolutePath());
@@ -68,6 +74,15 @@ public final class ChunkServerNode implements AutoCloseable {
         try (Closer locks = Closer.create()) {
             ChunkServer.formatStorage(
                     config.clusterId(), lockDisks(config, locks), config.storeType(), new SecureRandom());
+        }
+    }
+
+    /** Does what {@link #formatStorage} does before a start, which a hung directory must not prevent. */
+    public static void formatStorageUnlessHung(ChunkServerConfig config) throws IOException {
+        try {
+            formatStorage(config);
+        } catch (DirectoryProbe.SilentDirectoryException e) {
+            LOG.error("Formatting no directory: {}", e.getMessage());
         }
     }
 
@@ -134,7 +149,9 @@ public final class ChunkServerNode implements AutoCloseable {
     private void startServer(ChunkServerConfig config, ChunkServerSettings settings, ListenerConfig listener)
             throws IOException {
         List<AttachedDisk> disks = new ArrayList<>();
-        for (Disk disk : lockDisks(config, resources)) {
+        for (Path directory : config.dataDirectories()) {
+            var disk = new LocalDisk(directory);
+            resources.register(disk::unlockDirectory);
             String prefix = "disk" + disks.size();
             disks.add(new AttachedDisk(
                     disk,

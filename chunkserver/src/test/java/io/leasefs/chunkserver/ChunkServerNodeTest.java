@@ -10,6 +10,7 @@ import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.Token;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,27 @@ final class ChunkServerNodeTest {
             // Another file system over the directory would have another lock file too.
             Files.move(Files.createFile(directory.resolve("other")), directory.resolve("lock"), ATOMIC_MOVE);
             waitForFailedDiskCount(node, 1);
+            waitForFailedDiskCount(node, 0);
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void startsWithoutDirectoryWhoseLockCannotBeOpened() throws Exception {
+        ChunkServerConfig config = createConfig("cluster", "first", "second");
+        ChunkServerNode.formatStorage(config);
+        Path lockPath = rootDirectory.resolve("second/lock");
+        Files.delete(lockPath);
+        // Opening a FIFO for writing blocks until it has a reader.
+        assertThat(new ProcessBuilder("mkfifo", lockPath.toString()).start().waitFor())
+                .isZero();
+
+        try (var node = startNode(config)) {
+            int failedDiskCount = node.fetchStatistics().join().usage().getFailedDisksCount();
+            try (var _ = new RandomAccessFile(lockPath.toFile(), "rw")) {
+                Files.delete(lockPath);
+            }
+            assertThat(failedDiskCount).isOne();
             waitForFailedDiskCount(node, 0);
         }
     }

@@ -292,7 +292,7 @@ final class ReplicaCommandTest {
         return reports.copyResults.getFirst();
     }
 
-    private static CopyReplica.Builder createCopy(int chunkIndex, long endOffset, Server... sources) {
+    static CopyReplica.Builder createCopy(int chunkIndex, long endOffset, Server... sources) {
         CopyReplica.Builder copy = CopyReplica.newBuilder()
                 .setCopyId(1 + chunkIndex)
                 .setFileId(FILE_ID)

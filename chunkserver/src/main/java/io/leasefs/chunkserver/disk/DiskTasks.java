@@ -25,18 +25,19 @@ public final class DiskTasks {
         void run() throws IOException;
     }
 
-    /** Runs {@code task} on {@code executor}, and completes the returned future on {@code loop}. */
+    /**
+     * Runs {@code task} on {@code executor}, and completes the returned future on {@code loop}. If the disk leaves service
+     * first, the future fails with a {@link TaskAbortedException}, and the task's own result is dropped.
+     */
     public static <T> CompletableFuture<T> submitTask(Executor executor, EventLoop loop, Task<T> task) {
-        var result = new CompletableFuture<T>();
-        executor.execute(() -> {
-            try {
-                T value = task.call();
-                loop.execute(() -> result.complete(value));
-            } catch (IOException e) {
-                loop.execute(() -> result.completeExceptionally(e));
-            }
-        });
-        return result;
+        var abortableTask = new AbortableTask<>(loop, task);
+        executor.execute(abortableTask);
+        return abortableTask.getResult();
+    }
+
+    /** Does what {@link #submitTask} does, but the future always waits for the task to return. */
+    public static <T> CompletableFuture<T> submitUnabortableTask(Executor executor, EventLoop loop, Task<T> task) {
+        return submitTask(runnable -> executor.execute(runnable::run), loop, task);
     }
 
     /** Runs {@code action} on {@code executor}, and completes the returned future on {@code loop}. */

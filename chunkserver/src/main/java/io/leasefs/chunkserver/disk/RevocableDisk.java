@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class RevocableDisk implements Disk {
     private final Disk disk;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+    private final CallMonitor calls;
     private volatile boolean isRevoked;
 
-    public RevocableDisk(Disk disk) {
+    public RevocableDisk(Disk disk, CallMonitor calls) {
+        this.calls = calls;
         this.disk = disk;
     }
 
@@ -45,17 +47,17 @@ public final class RevocableDisk implements Disk {
 
     @Override
     public DiskFile createFile(String path) throws IOException {
-        return new RevocableFile(getDisk().createFile(path));
+        return new RevocableFile(runCall(() -> disk.createFile(path)));
     }
 
     @Override
     public DiskFile createUncachedFile(String path) throws IOException {
-        return new RevocableFile(getDisk().createUncachedFile(path));
+        return new RevocableFile(runCall(() -> disk.createUncachedFile(path)));
     }
 
     @Override
     public DiskFile openFile(String path) throws IOException {
-        return new RevocableFile(getDisk().openFile(path));
+        return new RevocableFile(runCall(() -> disk.openFile(path)));
     }
 
     @Override
@@ -65,42 +67,49 @@ public final class RevocableDisk implements Disk {
 
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
-        getDisk().renameFile(sourcePath, targetPath);
+        runAction(() -> disk.renameFile(sourcePath, targetPath));
     }
 
     @Override
     public void deleteFile(String path) throws IOException {
-        getDisk().deleteFile(path);
+        runAction(() -> disk.deleteFile(path));
     }
 
     @Override
     public void createDirectory(String path) throws IOException {
-        getDisk().createDirectory(path);
+        runAction(() -> disk.createDirectory(path));
     }
 
     @Override
     public List<String> listDirectory(String path) throws IOException {
-        return getDisk().listDirectory(path);
+        return runCall(() -> disk.listDirectory(path));
     }
 
     @Override
     public void syncDirectory(String path) throws IOException {
-        getDisk().syncDirectory(path);
+        runAction(() -> disk.syncDirectory(path));
     }
 
     @Override
     public long getCapacityBytes() throws IOException {
-        return getDisk().getCapacityBytes();
+        return runCall(disk::getCapacityBytes);
     }
 
     @Override
     public long getAvailableBytes() throws IOException {
-        return getDisk().getAvailableBytes();
+        return runCall(disk::getAvailableBytes);
     }
 
-    private Disk getDisk() throws IOException {
+    private <T> T runCall(DiskTasks.Task<T> call) throws IOException {
         checkAccess();
-        return disk;
+        return calls.runCall(call);
+    }
+
+    private void runAction(DiskTasks.Action action) throws IOException {
+        runCall(() -> {
+            action.run();
+            return true;
+        });
     }
 
     private void checkAccess() throws IOException {
@@ -119,20 +128,17 @@ public final class RevocableDisk implements Disk {
 
         @Override
         public long getSize() throws IOException {
-            checkAccess();
-            return file.getSize();
+            return runCall(file::getSize);
         }
 
         @Override
         public void readBytes(ByteBuffer target, long position) throws IOException {
-            checkAccess();
-            file.readBytes(target, position);
+            runAction(() -> file.readBytes(target, position));
         }
 
         @Override
         public void writeBytes(long position, ByteBuffer... sources) throws IOException {
-            checkAccess();
-            file.writeBytes(position, sources);
+            runAction(() -> file.writeBytes(position, sources));
         }
 
         /** Allowed until the file is closed, because it removes the pages of a sync that failed. */
@@ -143,8 +149,7 @@ public final class RevocableDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            checkAccess();
-            file.sync();
+            runAction(file::sync);
         }
 
         @Override

@@ -68,9 +68,10 @@ public final class PipelineService {
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
         this.watches = new WatchRegistry(table);
-        this.bufferLimiter = new WriteBufferLimiter(writeBufferBytes);
+        this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes);
         table.addChangeListener(watches::notifyWatches);
         volumes.addHealthListener(this::publishDelays);
+        volumes.addStallListener(volume -> List.copyOf(writeStreams).forEach(stream -> stream.failIfStoredOn(volume)));
     }
 
     public ConnectionListener<PipelineRequest> acceptConnection(Connection<PipelineResponse> connection) {

@@ -6,6 +6,7 @@ import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.StoreFailures;
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
@@ -119,6 +120,13 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         if (service.getDecommissionId() != 0) {
             failLocally(LeaseFsException.create(
                     ErrorCode.UNAVAILABLE, "chunk server %s is decommissioned", service.localEndpoint.getAddress()));
+        }
+    }
+
+    /** A writer avoids whole servers, so with three of them only a failure moves it to another disk. */
+    void failIfStoredOn(Volume hungVolume) {
+        if (replica != null && replica.getVolume().equals(hungVolume)) {
+            failLocally(new IOException("disk " + hungVolume.getName() + " is hung"));
         }
     }
 
@@ -316,10 +324,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private void detachReplica(OpenReplica oldReplica) {
         oldReplica.detachStream();
         service.watches.notifyWatches(chunkId);
-        DiskTasks.handleCompletion(
-                service.loop,
-                oldReplica.getStored().stopAppends(),
-                () -> service.bufferLimiter.releaseBytes(pendingBytes));
+        service.bufferLimiter.releaseAfter(oldReplica.getStored().stopAppends(), pendingBytes);
     }
 
     private void acknowledgeCreation() {

@@ -1,7 +1,12 @@
 package io.leasefs.chunkserver.pipeline;
 
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Bounds the memory of unacknowledged packets across all write streams.
@@ -13,18 +18,25 @@ import java.util.List;
 final class WriteBufferLimiter {
     private static final int HARD_LIMIT_FACTOR = 3;
 
+    private static final Duration MAX_RELEASE_DELAY = Duration.ofSeconds(2);
+
+    private final EventLoop loop;
     private final long limitBytes;
     private List<PipelineSession> pausedSessions = new ArrayList<>();
     private long usedBytes;
 
-    WriteBufferLimiter(long limitBytes) {
+    /** The used bytes of ended streams that wait for a hung disk. */
+    private long stalledBytes;
+
+    WriteBufferLimiter(EventLoop loop, long limitBytes) {
+        this.loop = loop;
         this.limitBytes = limitBytes;
     }
 
     /** Accounts for packets from a writer, and pauses its connection if the server is above the limit. */
     void acquireForWriter(int byteCount, PipelineSession session) {
         usedBytes += byteCount;
-        if (usedBytes > limitBytes && session.pauseReading()) {
+        if (countPausingBytes() > limitBytes && session.pauseReading()) {
             pausedSessions.add(session);
         }
     }
@@ -43,9 +55,31 @@ final class WriteBufferLimiter {
         return usedBytes > limitBytes / 2;
     }
 
+    /** Releases the bytes of an ended stream once {@code write}, which never fails, has completed. */
+    void releaseAfter(CompletableFuture<Void> write, long byteCount) {
+        var isStalled = new AtomicBoolean();
+        if (!write.isDone()) {
+            EventLoop.Timer timer = loop.schedule(MAX_RELEASE_DELAY.toNanos(), () -> {
+                isStalled.set(true);
+                stalledBytes += byteCount;
+                releaseBytes(0);
+            });
+            DiskTasks.handleCompletion(loop, write, timer::cancel);
+        }
+        DiskTasks.handleCompletion(loop, write, () -> {
+            stalledBytes -= isStalled.get() ? byteCount : 0;
+            releaseBytes(byteCount);
+        });
+    }
+
+    /** Bytes that wait for a hung disk pause the writers of the other disks only at the hard limit. */
+    private long countPausingBytes() {
+        return usedBytes - Math.min(stalledBytes, (HARD_LIMIT_FACTOR - 1) * limitBytes);
+    }
+
     void releaseBytes(long byteCount) {
         usedBytes -= byteCount;
-        if (!pausedSessions.isEmpty() && usedBytes <= limitBytes - limitBytes / 8) {
+        if (!pausedSessions.isEmpty() && countPausingBytes() <= limitBytes - limitBytes / 8) {
             List<PipelineSession> sessions = pausedSessions;
             pausedSessions = new ArrayList<>();
             sessions.forEach(PipelineSession::resumeReading);

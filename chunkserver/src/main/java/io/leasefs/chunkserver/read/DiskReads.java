@@ -70,6 +70,7 @@ final class DiskReads {
             }
             scheduleCheck(volume, replica, read);
         }
+        volume.failOnOutage(loop, read.result());
         queueRead(volume, replica, read);
         return read.result();
     }

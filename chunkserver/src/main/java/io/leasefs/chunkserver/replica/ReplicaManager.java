@@ -223,8 +223,7 @@ public final class ReplicaManager {
         } catch (LeaseFsException e) {
             return failedFuture(e);
         }
-        return volume.getStore()
-                .createReplica(header)
+        return volume.createReplica(header)
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         volume.reportError(DiskTasks.unwrapIoException(error));

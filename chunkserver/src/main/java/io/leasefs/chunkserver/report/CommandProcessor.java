@@ -6,6 +6,7 @@ import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
@@ -19,6 +20,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +73,14 @@ public final class CommandProcessor {
         this.pipelineService = pipelineService;
         // Deferred, so that the replicas of a failed volume are removed first.
         volumes.addChangeListener(_ -> loop.execute(this::tryFinishTermChange));
+        volumes.addStallListener(this::failVolumeIfTermWaits);
+    }
+
+    /** Until the term is accepted, the leader can use none of the server's disks, and its view is incomplete. */
+    private void failVolumeIfTermWaits(Volume hungVolume) {
+        if (!deferredCommands.isEmpty()) {
+            hungVolume.markFailed(new IOException("it is hung, and delays the term of a new leader"));
+        }
     }
 
     /** Handles a command that has a term. */

@@ -1,12 +1,17 @@
 package io.leasefs.chunkserver.volume;
 
+import io.leasefs.chunkserver.disk.CallMonitor;
+import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskScheduler;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.PendingOperations;
 import io.leasefs.chunkserver.disk.RevocableDisk;
 import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.DiskReserve;
+import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
@@ -15,8 +20,10 @@ import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * One period of a disk's service: its store, its free space, its health and its copy of the server's state.
  *
  * <p>An I/O error fails only the replica that it hit. The volume fails when its state file disappears, when it cannot
- * be rewritten in {@link #MAX_FAILED_CHECK_COUNT} consecutive checks, or when writes hang for {@link #MAX_STALL}. A
+ * be rewritten in {@link #MAX_FAILED_CHECK_COUNT} consecutive checks, or when its writes, or one call of any kind, hang for {@link #MAX_STALL}. A
  * failed volume stays failed; a {@link VolumeRestorer} replaces it.
  */
 public final class Volume {
@@ -40,6 +47,9 @@ public final class Volume {
     private static final long MAX_DELETE_RETRY_NANOS = Duration.ofHours(1).toNanos();
     private static final int MAX_FAILED_CHECK_COUNT = 10;
     private static final Duration MAX_STALL = Duration.ofSeconds(60);
+
+    /** A shorter stall is waited out, because the reserved chunks that writers would lose need a leader to be replaced. */
+    private static final Duration MAX_WRITER_STALL = Duration.ofSeconds(5);
 
     /** A disk without a write for this long gets a sync, so that a hang is noticed on an idle server too. */
     private static final long MAX_IDLE_NANOS = Duration.ofMillis(750).toNanos();
@@ -61,6 +71,12 @@ public final class Volume {
     private final ReplicaStores stores;
     private final Consumer<Volume> changeListener;
     private final Runnable healthListener;
+    private final CallMonitor calls = new CallMonitor();
+    private final PendingOperations pendingOperations = new PendingOperations();
+
+    /** Each ends a wait for a creation or a deletion. */
+    private final Set<Runnable> stallHandlers = new LinkedHashSet<>();
+
     private final RevocableDisk revocableDisk;
     private final DiskScheduler scheduler;
     private final WriteMonitor monitor;
@@ -96,7 +112,7 @@ public final class Volume {
         this.stores = stores;
         this.changeListener = changeListener;
         this.healthListener = healthListener;
-        this.revocableDisk = new RevocableDisk(device.disk());
+        this.revocableDisk = new RevocableDisk(device.disk(), calls);
         this.scheduler = new DiskScheduler(device, loop::getNanoTime);
         this.monitor = new WriteMonitor(loop, this::handleHealthChange);
         AttachedDisk scheduledDisk = scheduler.attachDisk(revocableDisk);
@@ -107,7 +123,10 @@ public final class Volume {
             (isLoading ? scheduledDisk.writeExecutor() : measuredExecutor).execute(task);
         };
         this.attachedDisk = new AttachedDisk(
-                revocableDisk, writeExecutor, scheduledDisk.readExecutor(), scheduledDisk.backgroundExecutor());
+                revocableDisk,
+                pendingOperations.trackTasks(writeExecutor),
+                pendingOperations.trackTasks(scheduledDisk.readExecutor()),
+                pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()));
     }
 
     /** Any thread may call it. */
@@ -132,6 +151,67 @@ public final class Volume {
     /** Any thread may call it. */
     public boolean holdsReplica(StoredReplica replica) {
         return replica.getStore().equals(store);
+    }
+
+    /** Makes {@code result}, which completes on {@code resultLoop}, fail when this volume does. Any thread may call it. */
+    public void failOnOutage(EventLoop resultLoop, CompletableFuture<?> result) {
+        pendingOperations.trackResult(resultLoop, result);
+    }
+
+    /** Creates an empty replica, or fails if writers leave the disk first. Such a replica is deleted once it exists. */
+    public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
+        var result = new CompletableFuture<UnsealedReplica>();
+        addStallHandler(result, () -> result.completeExceptionally(new IOException("disk " + getName() + " is hung")));
+        DiskTasks.handleResult(
+                loop,
+                getStore().createReplica(header),
+                replica -> {
+                    if (!result.complete(replica)) {
+                        DiskTasks.handleCompletion(loop, deleteReplica(replica), () -> {});
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    /** Only a lock that another server holds is an error. After any other, reading the state shows whether the disk works. */
+    CompletableFuture<ServerState> lockAndReadState() {
+        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> {
+            try {
+                device.disk().lockDirectory();
+            } catch (DirectoryLock.HeldException e) {
+                throw e;
+            } catch (IOException e) {
+                LOG.warn("Cannot lock data directory {}: {}", getName(), e.toString());
+            }
+            return StateFile.readState(attachedDisk.disk());
+        });
+    }
+
+    long getFinishedCallCount() {
+        return calls.getFinishedCallCount();
+    }
+
+    /** Runs once per {@link #CHECK_INTERVAL}. A hung read blocks a fence, although the writes may succeed. */
+    void checkRunningCalls() {
+        if (calls.countTick() > MAX_STALL.dividedBy(CHECK_INTERVAL)) {
+            markFailed(new IOException("an operation has not returned for " + MAX_STALL.toSeconds() + " s"));
+        }
+    }
+
+    /** Returns whether writers should continue on another disk. */
+    boolean isStalled() {
+        return !isFailed && monitor.getStallNanos() >= MAX_WRITER_STALL.toNanos();
+    }
+
+    /** Ends the waits for creations and deletions, which would keep their chunks from being created on another disk. */
+    void endStalledWaits() {
+        List.copyOf(stallHandlers).forEach(Runnable::run);
+    }
+
+    private void addStallHandler(CompletableFuture<?> result, Runnable handler) {
+        stallHandlers.add(handler);
+        result.whenComplete((_, _) -> stallHandlers.remove(handler));
     }
 
     /** Writes {@code state}, which shows that the disk works. The result fails if the volume does. */
@@ -205,11 +285,14 @@ public final class Volume {
     }
 
     /**
-     * Deletes a replica of this volume, and completes after the first attempt. If that fails, it tries again in the
+     * Deletes a replica of this volume, and completes after the first attempt, or when writers leave the disk. If the attempt fails, it tries again in the
      * background, because a short outage of the disk would otherwise leak the space until the next load. Never fails.
      */
     public CompletableFuture<Void> deleteReplica(StoredReplica replica) {
-        return deleteReplica(replica, MIN_DELETE_RETRY_NANOS);
+        var result = new CompletableFuture<Void>();
+        addStallHandler(result, () -> result.complete(null));
+        DiskTasks.handleCompletion(loop, deleteReplica(replica, MIN_DELETE_RETRY_NANOS), () -> result.complete(null));
+        return result;
     }
 
     private CompletableFuture<Void> deleteReplica(StoredReplica replica, long retryNanos) {
@@ -255,11 +338,13 @@ public final class Volume {
         startCheck();
     }
 
-    void markFailed(IOException cause) {
+    /** Takes the disk out of service, and fails everything that waits for it. */
+    public void markFailed(IOException cause) {
         if (!isFailed) {
             LOG.error("Disk {} is out of service: {}", getName(), cause.toString());
             isFailed = true;
             revocableDisk.revokeAccess();
+            pendingOperations.abortOperations(new IOException("disk " + getName() + " is out of service", cause));
             changeListener.accept(this);
             firstCheck.completeExceptionally(cause);
         }

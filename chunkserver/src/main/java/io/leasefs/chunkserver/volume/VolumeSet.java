@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.volume;
 
+import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -14,10 +15,14 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +39,7 @@ public final class VolumeSet {
     /** The checks between two writes of a seen position that rose within one term. */
     private static final int CHECKS_PER_POSITION_WRITE = 20;
 
-    /** A start waits this long for the state file of a disk, unless no disk has answered. */
+    /** A start waits this long for a disk that does not answer, unless no disk has answered. */
     public static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
     /** Takes over the inventory of a disk that has returned. */
@@ -52,6 +57,7 @@ public final class VolumeSet {
     private final List<VolumeRestorer> restorers = new ArrayList<>();
     private final List<Consumer<Volume>> changeListeners = new ArrayList<>();
     private final List<Runnable> healthListeners = new ArrayList<>();
+    private final List<Consumer<Volume>> stallListeners = new ArrayList<>();
     private ReturnListener returnListener = _ -> CompletableFuture.completedFuture(null);
 
     /** A placeholder for every volume that was replaced, whose replicas a late callback may still name. */
@@ -88,6 +94,11 @@ public final class VolumeSet {
         healthListeners.add(listener);
     }
 
+    /** Adds a listener that runs repeatedly for a disk that has hung for seconds, while another one takes replicas. */
+    public void addStallListener(Consumer<Volume> listener) {
+        stallListeners.add(listener);
+    }
+
     /** While {@code counter} returns {@code maxCount} or more, the server reports no available space and takes no new replica. */
     public void limitReplicaCount(LongSupplier counter, long maxCount) {
         replicaCounter = counter;
@@ -100,10 +111,8 @@ public final class VolumeSet {
 
     /** Returns the replicas of all usable disks. Fails if there is no such disk, or one belongs to another server. */
     public CompletableFuture<List<StoredReplica>> loadVolumes(String clusterId) {
-        List<CompletableFuture<ServerState>> reads = volumes.stream()
-                .map(Volume::getAttachedDisk)
-                .map(disk -> DiskTasks.submitTask(disk.writeExecutor(), loop, () -> StateFile.readState(disk.disk())))
-                .toList();
+        List<CompletableFuture<ServerState>> reads =
+                volumes.stream().map(Volume::lockAndReadState).toList();
         return waitForDisks(reads).thenCompose(_ -> {
             try {
                 mergeDiskStates(clusterId, reads);
@@ -292,6 +301,9 @@ public final class VolumeSet {
             if (!read.isDone()) {
                 volume.markFailed(createStartTimeout());
             } else if (read.isCompletedExceptionally()) {
+                if (read.exceptionNow() instanceof DirectoryLock.HeldException heldError) {
+                    throw heldError;
+                }
                 lastError = read.exceptionNow() instanceof NoSuchFileException
                         ? new IOException("data directory " + volume.getName() + " is not formatted")
                         : DiskTasks.unwrapIoException(read.exceptionNow());
@@ -308,15 +320,16 @@ public final class VolumeSet {
 
     private CompletableFuture<List<StoredReplica>> loadInventories() {
         List<StoredReplica> replicas = new ArrayList<>();
-        List<CompletableFuture<Void>> loads = new ArrayList<>();
+        Map<Volume, CompletableFuture<Void>> loads = new LinkedHashMap<>();
         for (Volume volume : volumes) {
             if (volume.getDurableState() == null) {
                 volume.markFailed(createStartTimeout());
             } else {
-                loads.add(volume.loadReplicas().thenAccept(replicas::addAll));
+                loads.put(volume, volume.loadReplicas().thenAccept(replicas::addAll));
             }
         }
-        return waitForAll(loads).thenCompose(_ -> {
+        loads.forEach((volume, load) -> watchLoad(volume, load, loads.values(), 0));
+        return waitForAll(List.copyOf(loads.values())).thenCompose(_ -> {
             if (volumes.stream().allMatch(Volume::isFailed)) {
                 return CompletableFuture.failedFuture(new NoUsableDiskException("no data directory is usable"));
             }
@@ -328,8 +341,38 @@ public final class VolumeSet {
         });
     }
 
+    /** A load may take minutes, so only silence ends it. The disk's restorer then loads it without a timeout. */
+    private void watchLoad(
+            Volume volume,
+            CompletableFuture<Void> load,
+            Collection<CompletableFuture<Void>> loads,
+            int silentSecondCount) {
+        if (load.isDone()) {
+            return;
+        }
+        if (silentSecondCount >= START_TIMEOUT.toSeconds()
+                && loads.stream().anyMatch(other -> other.state() == Future.State.SUCCESS)) {
+            volume.markFailed(createStartTimeout());
+            return;
+        }
+        long callCount = volume.getFinishedCallCount();
+        loop.schedule(
+                Duration.ofSeconds(1).toNanos(),
+                () -> watchLoad(
+                        volume, load, loads, volume.getFinishedCallCount() == callCount ? silentSecondCount + 1 : 0));
+    }
+
+    private void checkProgress(Volume volume) {
+        volume.checkRunningCalls();
+        if (volume.isStalled() && listWritableVolumes().stream().anyMatch(VolumeSet::acceptsReplicas)) {
+            stallListeners.forEach(listener -> listener.accept(volume));
+            volume.endStalledWaits();
+        }
+    }
+
     private void runChecks() {
         loop.schedule(Volume.CHECK_INTERVAL.toNanos(), this::runChecks);
+        volumes.forEach(this::checkProgress);
         if (checkCount++ % CHECKS_PER_POSITION_WRITE == 0) {
             volumes.forEach(volume -> volume.storeState(getState()));
         } else {

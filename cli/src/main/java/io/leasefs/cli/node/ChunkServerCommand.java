@@ -29,7 +29,7 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         ListenerConfig listener = ListenerConfig.readFrom(file, NodeRole.CHUNK_SERVER, config.address());
         Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
         if (shouldFormat) {
-            ChunkServerNode.formatStorage(config);
+            ChunkServerNode.formatStorageUnlessHung(config);
         }
         ChunkServerNode node = ChunkServerNode.startOnceDiskIsUsable(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);

@@ -16,6 +16,7 @@ import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,25 @@ class DiskOutageTest extends ScenarioFixture {
         disk.stallFor(Duration.ZERO);
         runForSeconds(1);
         assertThat(listAlertKinds()).isEmpty();
+    }
+
+    @Test
+    void recordingsOnThreeServersContinueOnTheOtherDiskOfAServer() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3).withLayout(2, 3));
+        List<Recording> recordings = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            recordings.add(createRecording(PATH + index));
+            recordings.getLast().flushBytes(100);
+        }
+        SimulatedDisk disk = cluster.getChunkServers().getFirst().getDisks().getFirst();
+
+        disk.stallFor(FOREVER);
+        for (Recording recording : recordings) {
+            recording.flushBytes(CHUNK_BYTES * 3);
+        }
+
+        assertThat(listAlertKinds()).as("the disk is still in service").contains("disk_hung");
+        disk.stallFor(Duration.ZERO);
     }
 
     @Test

@@ -109,10 +109,15 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         DiskFile file = appendFile;
         if (file != null) {
             appendFile = null;
-            appendExecutor.execute(() -> {
-                closeFile(file);
-                store.openFilePermits.release();
-            });
+            // An aborted append may still use the file. This task is then aborted too, and the volume closes the file.
+            DiskTasks.handleResult(
+                    store.loop,
+                    DiskTasks.submitAction(appendExecutor, store.loop, () -> {
+                        closeFile(file);
+                        store.openFilePermits.release();
+                    }),
+                    _ -> {},
+                    _ -> {});
         }
     }
 

@@ -20,13 +20,20 @@ record OpenLog(
         LogWriter writer,
         IndexCommitter indexCommitter,
         LongSet writeBehindSerialNumbers) {
-    /** Runs {@code task} on the disk's background executor, and completes the result on the loop. */
+    /**
+     * Runs {@code task} on the disk's background executor, and completes the result on the loop. Only the store's own
+     * maintenance waits for it, and keeps its buffers and files while the disk hangs.
+     */
     <T> CompletableFuture<T> runInBackground(DiskTasks.Task<T> task) {
-        return DiskTasks.submitTask(attachedDisk.backgroundExecutor(), loop, task);
+        return DiskTasks.submitUnabortableTask(attachedDisk.backgroundExecutor(), loop, task);
     }
 
     /** Does what {@link #runInBackground} does, for a task without a result. */
     CompletableFuture<Void> runActionInBackground(DiskTasks.Action action) {
-        return DiskTasks.submitAction(attachedDisk.backgroundExecutor(), loop, action);
+        return runInBackground(() -> {
+                    action.run();
+                    return true;
+                })
+                .thenAccept(_ -> {});
     }
 }

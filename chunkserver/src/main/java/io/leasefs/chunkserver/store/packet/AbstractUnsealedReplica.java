@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -393,7 +394,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private void failWrite(List<ByteBuf> batch, IOException error, AppendListener listener) {
         recordFailure(error);
         isWriting = false;
-        batch.forEach(ByteBuf::release);
+        TaskAbortedException.runAfterTask(error, () -> batch.forEach(ByteBuf::release));
         queue.releasePackets();
         advanceQueue();
         if (appendsStopped == null) {
