@@ -69,6 +69,14 @@ final class MountedDisk implements Disk {
     }
 
     @Override
+    public void dropCleanPages(String path) throws IOException {
+        checkUsable();
+        if (resolveParent(path).findEntry(getBaseName(path)) instanceof SimulatedFile file) {
+            file.dropCleanPages();
+        }
+    }
+
+    @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         beginChange(Operation.Type.RENAME, targetPath);
         SimulatedDirectory parent = resolveParent(sourcePath);

@@ -82,6 +82,14 @@ final class SimulatedFile implements SimulatedDirectory.Inode {
         dropCache();
     }
 
+    void dropCleanPages() {
+        byte[] bytes = Arrays.copyOf(durableBytes, cachedBytes.length);
+        Arrays.fill(bytes, cachedSize, bytes.length, (byte) 0);
+        dirtyRanges.forEach(
+                range -> System.arraycopy(cachedBytes, range.start, bytes, range.start, range.end - range.start));
+        cachedBytes = bytes;
+    }
+
     void makeSectorUnreadable(int position) {
         unreadableSectors.set(position / SECTOR_BYTES);
     }

@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * is a bug, and must reach the top of a thread, where it stops the node, instead of staying in a future.
  */
 public final class DiskTasks {
+    private static final Duration RESOURCE_RETRY_DELAY = Duration.ofMillis(50);
+    private static final int MAX_RESOURCE_RETRY_COUNT = 200;
+
     private DiskTasks() {}
 
     /** A blocking operation with a result. */
@@ -47,6 +52,26 @@ public final class DiskTasks {
                     return true;
                 })
                 .thenAccept(_ -> {});
+    }
+
+    /**
+     * Does what {@link #submitAction} does, and repeats {@code action} for up to 10 s while it fails for lack of a file
+     * descriptor. An overload causes that on all members of a pipeline at once.
+     */
+    public static CompletableFuture<Void> submitWithResourceRetries(Executor executor, EventLoop loop, Action action) {
+        return submitWithRetries(executor, loop, action, MAX_RESOURCE_RETRY_COUNT);
+    }
+
+    private static CompletableFuture<Void> submitWithRetries(
+            Executor executor, EventLoop loop, Action action, int retryCount) {
+        return submitAction(executor, loop, action).exceptionallyCompose(error -> {
+            if (retryCount == 0 || !(unwrapIoException(error) instanceof ResourceLimitException)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            var timer = new CompletableFuture<Void>();
+            loop.schedule(RESOURCE_RETRY_DELAY.toNanos(), () -> timer.complete(null));
+            return timer.thenCompose(_ -> submitWithRetries(executor, loop, action, retryCount - 1));
+        });
     }
 
     /** Returns the {@link IOException} with which a future failed, and throws if the cause is anything else. */

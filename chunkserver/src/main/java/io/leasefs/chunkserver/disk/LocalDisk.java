@@ -81,6 +81,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void dropCleanPages(String path) {
+        PageCache.dropCleanPages(rootDirectory.resolve(path));
+    }
+
+    @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         try {
             Files.move(
@@ -118,12 +123,20 @@ public final class LocalDisk implements Disk {
             return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
         } catch (UncheckedIOException e) {
             throw new IOException("cannot list " + rootDirectory.resolve(path), e);
+        } catch (IOException e) {
+            throw translateLimitException(e);
         }
     }
 
     @Override
     public void syncDirectory(String path) throws IOException {
-        try (FileChannel directory = FileChannel.open(rootDirectory.resolve(path), READ)) {
+        FileChannel directory;
+        try {
+            directory = FileChannel.open(rootDirectory.resolve(path), READ);
+        } catch (IOException e) {
+            throw translateLimitException(e);
+        }
+        try (directory) {
             directory.force(true);
         }
     }
@@ -177,12 +190,16 @@ public final class LocalDisk implements Disk {
         }
     }
 
-    /** Recognizes EMFILE, ENFILE and ENOMEM by their text. bin/leasefs sets a locale that does not translate it. */
     private static IOException translateOpenException(IOException exception) {
+        return translateLimitException(translateException(exception));
+    }
+
+    /** Recognizes EMFILE, ENFILE and ENOMEM by their text. bin/leasefs sets a locale that does not translate it. */
+    private static IOException translateLimitException(IOException exception) {
         String message = String.valueOf(exception.getMessage());
         return message.contains("Too many open files") || message.contains("Cannot allocate memory")
                 ? new ResourceLimitException(message)
-                : translateException(exception);
+                : exception;
     }
 
     private record LocalFile(FileChannel channel) implements DiskFile {

@@ -66,6 +66,11 @@ public final class RevocableDisk implements Disk {
     }
 
     @Override
+    public void dropCleanPages(String path) throws IOException {
+        runAction(() -> disk.dropCleanPages(path));
+    }
+
+    @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         runAction(() -> disk.renameFile(sourcePath, targetPath));
     }

@@ -43,6 +43,12 @@ public interface Disk {
     @Nullable
     ByteBuf findCachedBytes(String path, long position, int lengthBytes);
 
+    /**
+     * Makes later reads of a file show what the device holds, and the writes that a sync would store. After a failed
+     * sync, the page cache keeps bytes that are neither. Has no effect if the file cannot be opened.
+     */
+    default void dropCleanPages(String path) throws IOException {}
+
     /** Atomically renames a file within its directory, and replaces any file at {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath) throws IOException;
 

@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.store.file;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class DirectorySyncer {
         pendingRequests = new ArrayList<>();
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitAction(
+                DiskTasks.submitWithResourceRetries(
                         attachedDisk.writeExecutor(),
                         loop,
                         () -> attachedDisk.disk().syncDirectory(ReplicaFileName.DIRECTORY)),
@@ -54,7 +55,9 @@ final class DirectorySyncer {
         isSyncing = false;
         requests.addAll(pendingRequests);
         pendingRequests = new ArrayList<>();
-        var failure = new IOException("directory sync failed: " + error.getMessage(), error);
+        IOException failure = error instanceof ResourceLimitException
+                ? error
+                : new IOException("directory sync failed: " + error.getMessage(), error);
         requests.forEach(request -> request.completeExceptionally(failure));
     }
 }

@@ -162,6 +162,8 @@ public final class FileReplicaStore implements ReplicaStore {
             } else {
                 lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
                 if (fileName.kind().hasPipeline()) {
+                    // The previous process may have ended between a failed sync and its truncation.
+                    disk.dropCleanPages(fileName.getPath());
                     fileNames.add(fileName);
                 } else {
                     inventory.add(new SealedReplicaFile(this, fileName));

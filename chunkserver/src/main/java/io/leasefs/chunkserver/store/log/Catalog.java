@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * same code. Only the store's loop changes the catalog; any thread may call {@link #findEntry}.
  */
 final class Catalog {
+    /** Compaction would not move a segment for a smaller share of padding. */
+    private static final int MIN_PAYLOAD_BYTES_PER_PADDING_BYTE = 20;
+
     private final ConcurrentHashMap<Long, Unsealed> unsealedEntries = new ConcurrentHashMap<>();
     private final CompactSortedMap<Long, SealedLogReplica> sealedReplicas =
             new CompactSortedMap<>(SealedLogReplica::getSerialNumber);
@@ -123,6 +126,12 @@ final class Catalog {
         SegmentTable.Segment segment = segments.addSegment(Addresses.getSegment(batch.payloadAddress()));
         segment.sizeBytes = Math.max(segment.sizeBytes, Addresses.getPosition(batch.getEndAddress()));
         segment.payloadBytes += batch.payloadBytes();
+        long paddingBytes = batch.getEndAddress() - batch.address() - batch.payloadBytes();
+        // A move joins small appends and drops their padding. Other batches would be padded again.
+        if (paddingBytes > batch.payloadBytes() / MIN_PAYLOAD_BYTES_PER_PADDING_BYTE
+                && batch.table().getRecordsList().stream().anyMatch(LogRecord::hasAppend)) {
+            segment.paddingBytes += paddingBytes;
+        }
         for (LogRecord record : batch.table().getRecordsList()) {
             if (record.hasAppend()) {
                 applyAppend(record.getSerialNumber(), record.getAppend(), batch.payloadAddress());

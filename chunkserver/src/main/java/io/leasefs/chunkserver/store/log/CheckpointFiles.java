@@ -133,6 +133,7 @@ final class CheckpointFiles {
         Copy copy = null;
         try (DiskFile file = disk.openFile(path)) {
             syncFile(disk, file, path);
+            disk.dropCleanPages(path);
             var bufferedFile = new ReadAheadFile(file, LogLoader.READ_BYTES);
             long position = 0;
             try {

@@ -173,6 +173,7 @@ final class Checkpointer {
             lastFrame.addSegments(SegmentRecord.newBuilder()
                     .setNumber(segment.number)
                     .setPayloadBytes(segment.payloadBytes)
+                    .setPaddingBytes(segment.paddingBytes)
                     .setSizeBytes(segment.sizeBytes));
         }
         var entries = new ArrayDeque<ReplicaState>();

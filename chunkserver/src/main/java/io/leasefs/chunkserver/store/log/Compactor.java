@@ -86,7 +86,7 @@ final class Compactor {
 
     void recordSpace(DiskSpace space) {
         SegmentTable table = log.catalog().getSegments();
-        long slackBytes = space.getUnreservedBytes() + sumDeadBytes(table.listSegments());
+        long slackBytes = space.getUnreservedBytes() + sumDeadBytes(table.listSegments(), false);
         policy.recordUsage(
                 space.capacityBytes(), table.getLiveBytes(), slackBytes >= MIN_JOURNAL_SEGMENT_COUNT * segmentBytes);
     }
@@ -127,13 +127,14 @@ final class Compactor {
                 log.writeBehindSerialNumbers().isEmpty() ? MAX_LIVE_FRACTION : MAX_LIVE_FRACTION_DURING_WRITE_BEHIND;
         double maxLiveFraction = isUrgent ? MAX_LIVE_FRACTION_WHEN_URGENT : normalLiveFraction;
         List<Segment> candidates = new ArrayList<>(segments);
-        candidates.removeIf(segment -> segment.liveBytes == 0 || segment.getLiveFraction() > maxLiveFraction);
+        candidates.removeIf(segment -> segment.liveBytes == 0 || segment.getLiveFraction(isUrgent) > maxLiveFraction);
         long storedBytes = table.getDedicatedBytes()
                 + segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
         var selected = new IntOpenHashSet();
-        if (sumDeadBytes(candidates) >= Math.max(segmentBytes / 16.0, isUrgent ? 0 : storedBytes * MIN_DEAD_FRACTION)) {
+        if (sumDeadBytes(candidates, isUrgent)
+                >= Math.max(segmentBytes / 16.0, isUrgent ? 0 : storedBytes * MIN_DEAD_FRACTION)) {
             candidates.sort(Comparator.<Segment>comparingInt(segment -> segment.failedRoundCount)
-                    .thenComparingDouble(Segment::getLiveFraction));
+                    .thenComparingDouble(segment -> segment.getLiveFraction(isUrgent)));
             long roundBytes = Math.min(
                     space.getUnreservedBytes() / FREE_BYTES_PER_SELECTED_BYTE, ROUND_SEGMENT_COUNT * segmentBytes);
             long selectedBytes = 0;
@@ -168,7 +169,7 @@ final class Compactor {
     private boolean isSpaceNeeded(DiskSpace space, List<Segment> segments) {
         long liveBytes =
                 segments.stream().mapToLong(segment -> segment.liveBytes).sum();
-        return sumDeadBytes(segments) > MAX_DEAD_BYTES_PER_FREE_BYTE * space.getUnreservedBytes()
+        return sumDeadBytes(segments, true) > MAX_DEAD_BYTES_PER_FREE_BYTE * space.getUnreservedBytes()
                 || (policy.hasRandomDeletions()
                         && liveBytes > MAX_DYING_BYTES_PER_FREE_BYTE * space.getUnreservedBytes());
     }
@@ -259,7 +260,10 @@ final class Compactor {
         return hasEmptiedSegment;
     }
 
-    private static long sumDeadBytes(List<Segment> segments) {
-        return segments.stream().mapToLong(Segment::getDeadBytes).sum();
+    /** Until space is needed, the padding of small appends is left to the defragmenter, which yields to flushes. */
+    private static long sumDeadBytes(List<Segment> segments, boolean countsPadding) {
+        return segments.stream()
+                .mapToLong(segment -> segment.getDeadBytes(countsPadding))
+                .sum();
     }
 }

@@ -11,11 +11,14 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +35,11 @@ final class DedicatedFiles {
     /** Keeps the listing of one subdirectory near 1,500 names on a full disk. */
     private static final int SUBDIRECTORY_COUNT = 256;
 
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
     private final OpenLog log;
     private final Disk disk;
+    private final SegmentMarker unloggedMarker;
     private final LongArrayFIFOQueue pendingDeletions = new LongArrayFIFOQueue();
     private final Set<String> durableDirectories = new HashSet<>();
 
@@ -44,7 +50,8 @@ final class DedicatedFiles {
     private boolean isScanComplete;
     private boolean isDeleting;
 
-    DedicatedFiles(OpenLog log) {
+    DedicatedFiles(OpenLog log, SegmentMarker unloggedMarker) {
+        this.unloggedMarker = unloggedMarker;
         this.log = log;
         this.disk = log.attachedDisk().disk();
     }
@@ -65,6 +72,31 @@ final class DedicatedFiles {
         } catch (NoSuchFileException _) {
             return false;
         }
+    }
+
+    /** Repeats the deletions of {@link #deleteUnloggedFile} in a catalog that is being loaded. Blocks. */
+    static void removeEntriesWithoutFile(Disk disk, Catalog catalog) throws IOException {
+        var serialNumbers = new LongOpenHashSet();
+        for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
+            try {
+                disk.listDirectory(getSubdirectory(index)).stream()
+                        .map(DedicatedFiles::parseFileName)
+                        .filter(Objects::nonNull)
+                        .forEach(serialNumber -> serialNumbers.add(serialNumber.longValue()));
+            } catch (NoSuchFileException _) {
+                // A subdirectory is created with its first file.
+            }
+        }
+        for (SealedLogReplica replica : catalog.listSealedReplicas()) {
+            if (!serialNumbers.contains(replica.getSerialNumber())
+                    && replica.createEntry().hasDedicatedFile()) {
+                catalog.removeEntry(replica.getSerialNumber());
+            }
+        }
+    }
+
+    private static @Nullable Long parseFileName(String name) {
+        return name.endsWith(SUFFIX) ? Longs.tryParse(name.replace(SUFFIX, "")) : null;
     }
 
     static String getSubdirectory(long serialNumber) {
@@ -117,6 +149,25 @@ final class DedicatedFiles {
         }
     }
 
+    /**
+     * Deletes the file of a replica that has left the catalog, although the disk has no space for that record. A start
+     * then compares the catalog with the files, unless its checkpoint is later. Retries until the marker is durable.
+     */
+    void deleteUnloggedFile(long serialNumber) {
+        int segment = Addresses.getSegment(log.writer().getNextAddress());
+        DiskTasks.handleResult(
+                log.loop(),
+                log.runActionInBackground(() -> {
+                    unloggedMarker.advanceTo(segment);
+                    disk.syncDirectory(Addresses.DIRECTORY);
+                }),
+                _ -> deleteFile(serialNumber),
+                error -> {
+                    logFailure("delete", getPath(serialNumber), error);
+                    log.loop().schedule(RETRY_DELAY.toNanos(), () -> deleteUnloggedFile(serialNumber));
+                });
+    }
+
     private void deleteNextFile() {
         isDeleting = !pendingDeletions.isEmpty();
         if (isDeleting) {
@@ -150,7 +201,7 @@ final class DedicatedFiles {
         }
         return listDirectory(DIRECTORY + "/" + subdirectories.remove()).thenCompose(names -> {
             for (String name : names) {
-                Long serialNumber = name.endsWith(SUFFIX) ? Longs.tryParse(name.replace(SUFFIX, "")) : null;
+                Long serialNumber = parseFileName(name);
                 if (serialNumber != null
                         && !(log.catalog().findEntry(serialNumber) instanceof Sealed entry
                                 && entry.hasDedicatedFile())) {

@@ -47,7 +47,7 @@ final class ExtentSweep {
     private final int maxReadBytes;
     private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::getNextAddress));
 
-    /** Reused, because garbage at the disk's read rate would grow the heap to its maximum. */
+    /** Reused up to {@code maxReadBytes}, because garbage at the disk's read rate would grow the heap to its maximum. */
     private ByteBuffer rangeBytes = ByteBuffer.allocate(0);
 
     /** Only the read of a single extent may exceed {@code maxReadBytes}. */
@@ -102,9 +102,12 @@ final class ExtentSweep {
         int length = (int) (extents.getLast().address() + extents.getLast().length() - startAddress);
         try {
             String path = Addresses.getSegmentPath(Addresses.getSegment(startAddress));
-            rangeBytes = ExtentReader.readBlob(disk, path, startAddress, length, rangeBytes);
+            ByteBuffer bytes = ExtentReader.readBlob(disk, path, startAddress, length, rangeBytes);
+            if (length <= maxReadBytes) {
+                rangeBytes = bytes;
+            }
             for (Extent extent : extents) {
-                ByteBuffer extentBytes = rangeBytes.slice((int) (extent.address() - startAddress), extent.length());
+                ByteBuffer extentBytes = bytes.slice((int) (extent.address() - startAddress), extent.length());
                 if (!extent.cursor().isCancelled && !extent.cursor().consumer.consumeExtent(extentBytes)) {
                     cancelCursor(extent.cursor());
                 }

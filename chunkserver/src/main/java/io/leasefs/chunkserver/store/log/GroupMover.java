@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -22,6 +24,9 @@ import org.slf4j.event.Level;
 final class GroupMover {
     /** Each replica of a group buffers one run. */
     static final int MAX_REPLICA_COUNT = 32;
+
+    /** Bounds the heap of a group. Beyond it, the longest run is written before it is complete. */
+    private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(GroupMover.class);
 
@@ -86,6 +91,11 @@ final class GroupMover {
         }
         if (movers.stream().anyMatch(ReplicaMover::isRunComplete)) {
             return writeRuns();
+        }
+        if (movers.stream().mapToLong(ReplicaMover::getRunLength).sum() >= MAX_BUFFERED_BYTES) {
+            ReplicaMover mover = Collections.max(movers, Comparator.comparingInt(ReplicaMover::getRunLength));
+            int byteCount = mover.getRunLength();
+            return writeRun(mover).thenApply(_ -> byteCount);
         }
         return log.runInBackground(sweep::readNextRange);
     }

@@ -11,6 +11,7 @@ import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Crc32c;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Logs the index of a sealed replica, and then, in a later batch, the record that makes the replica depend on it. */
@@ -22,6 +23,7 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
             ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
             SealedIndex index = SealedIndex.newBuilder()
                     .setExtents(extentList)
+                    .setExtentsCopy(IndexSalvage.encodeCopy(extentList))
                     .setFooter(ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets)))
                     .build();
             return new EncodedIndex(
@@ -50,7 +52,7 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
         EncodedIndex index = EncodedIndex.encodeIndex(chunkId, version, extents, packets);
         return holdFootprint(
                 extents.computeFootprint(),
-                writer.writeBlob(index.bytes().duplicate(), false)
+                writer.writeBlob(List.of(index.bytes()), false)
                         .thenCompose(indexAddress -> commitSeal(serialNumber, index.createSeal(indexAddress))));
     }
 

@@ -28,17 +28,18 @@ final class LogLoader {
     /**
      * What a load found.
      *
-     * @param nextSegment above every segment number that was ever used
+     * @param nextAddress starts a segment that was never used, or continues the spare segment of a full disk
      * @param oldestReplayAddress where the oldest intact checkpoint copy begins its replay
      * @param isCheckpointCurrent whether both copies have this format version and are past every segment
      */
     record LoadedLog(
             BatchFormat format,
-            int nextSegment,
+            long nextAddress,
             long oldestReplayAddress,
             boolean isCheckpointCurrent,
             SegmentMarker writtenMarker,
             SegmentMarker deletedMarker,
+            SegmentMarker unloggedMarker,
             UnreadBatches unreadBatches) {}
 
     private LogLoader() {}
@@ -82,6 +83,14 @@ final class LogLoader {
             // A later load may read the missing records, whose serial numbers must therefore stay unused.
             catalog.raiseSerialNumber((long) (lastSegment + 1) << Integer.SIZE);
         }
+        var unloggedMarker = new SegmentMarker(disk, SegmentMarker.UNLOGGED_SUFFIX, names);
+        if (unloggedMarker.getSegment() >= Math.max(1, replaySegment)) {
+            DedicatedFiles.removeEntriesWithoutFile(disk, catalog);
+        }
+        long endAddress = replay.findIntactEndAddress();
+        boolean continuesSpare =
+                Addresses.getSegment(endAddress) == lastSegment && SpareSegment.canContinueAt(disk, names, endAddress);
+        long nextAddress = continuesSpare ? endAddress : Addresses.createAddress(lastSegment + 1, 0);
         discardIncompleteEntries(catalog);
         long oldestReplayAddress = copies.getFirst().replayAddress();
         boolean isCheckpointCurrent = copies.size() == CheckpointFiles.COPY_COUNT
@@ -91,11 +100,12 @@ final class LogLoader {
                 && catalog.getSegments().listSegments(replaySegment).isEmpty();
         return new LoadedLog(
                 format,
-                lastSegment + 1,
+                nextAddress,
                 oldestReplayAddress,
                 isCheckpointCurrent,
                 writtenMarker,
                 deletedMarker,
+                unloggedMarker,
                 unreadBatches);
     }
 
@@ -121,6 +131,7 @@ final class LogLoader {
             SegmentTable.Segment segment = catalog.getSegments().findSegment(record.getNumber());
             if (segment != null) {
                 segment.payloadBytes = record.getPayloadBytes();
+                segment.paddingBytes = record.getPaddingBytes();
                 segment.sizeBytes = record.getSizeBytes();
             }
         }

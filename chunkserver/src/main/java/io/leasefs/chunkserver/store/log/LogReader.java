@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads replicas and sealed indexes. Any thread may call it, and methods block. */
 final class LogReader {
-    private static final int INDEX_CACHE_BYTES = 32 << 20;
+    private static final int INDEX_CACHE_BYTES = 16 << 20;
 
     /** Each part costs the event loop a system call, and one socket write takes at most 1024. */
     private static final int MAX_CACHED_PART_COUNT = 256;
 
-    /** The decoded index of a sealed replica. */
-    record LoadedIndex(ExtentMap extents, PacketIndex packets) {}
+    /** The decoded index of a sealed replica. One that {@code isRebuilt} may lack packets, and must not be stored. */
+    record LoadedIndex(ExtentMap extents, PacketIndex packets, boolean isRebuilt) {}
 
     /** A read of one state of a replica. */
     interface EntryRead<T> {
@@ -139,8 +139,23 @@ final class LogReader {
         return index;
     }
 
-    /** Reads and verifies an index, whether or not it is cached. */
+    /** Reads and verifies an index, whether or not it is cached. A damaged one fails until the replica is marked corrupt. */
     LoadedIndex readIndex(Sealed entry) throws IOException {
+        try {
+            return readStoredIndex(entry);
+        } catch (DamagedReplicaException error) {
+            if (entry.isCorrupt()) {
+                try {
+                    return new IndexSalvage(disk, allocator, entry).rebuildIndex();
+                } catch (IOException | IllegalArgumentException salvageError) {
+                    error.addSuppressed(salvageError);
+                }
+            }
+            throw error;
+        }
+    }
+
+    private LoadedIndex readStoredIndex(Sealed entry) throws IOException {
         SealRecord seal = entry.seal();
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
         try {
@@ -158,7 +173,8 @@ final class LogReader {
                             index.getFooter().asReadOnlyByteBuffer().slice(),
                             extents.getSizeBytes(),
                             chunkId,
-                            seal.getVersion()));
+                            seal.getVersion()),
+                    false);
         } catch (IOException | IllegalArgumentException error) {
             throw DamagedReplicaException.classifyReadError("replica of chunk " + chunkId + ": " + error, error);
         }

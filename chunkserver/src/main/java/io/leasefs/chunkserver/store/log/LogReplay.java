@@ -58,6 +58,8 @@ final class LogReplay {
         try (DiskFile file = disk.openFile(Addresses.getSegmentPath(number))) {
             if (file.getSize() > Addresses.getPosition(startAddress)) {
                 syncSegment(file, number);
+                // The previous process may have ended between a failed sync and its truncation.
+                disk.dropCleanPages(Addresses.getSegmentPath(number));
                 replayBatches(new ReadAheadFile(file, LogLoader.READ_BYTES), startAddress);
             }
         } catch (ResourceLimitException error) {
@@ -65,6 +67,14 @@ final class LogReplay {
         } catch (IOException error) {
             recordReadError(startAddress, error);
         }
+    }
+
+    /** Returns the address after the last batch, or 0 if records may be missing or that batch may not be durable. */
+    long findIntactEndAddress() {
+        boolean isIntact = damagedAddress == NO_DAMAGE
+                && unreadAddresses.isEmpty()
+                && !catalog.getSegments().hasFailedSync(new long[] {appliedAddress});
+        return isIntact ? appliedAddress : 0;
     }
 
     /** Valid after {@link #finishReplay}. */

@@ -63,6 +63,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private final Catalog catalog = new Catalog(this);
     private Consumer<IOException> reloadListener = _ -> {};
     private @Nullable OpenLog log;
+    private @Nullable DedicatedFiles dedicatedFiles;
     private @Nullable SpaceReclaimer reclaimer;
     private @Nullable Defragmenter defragmenter;
     private @Nullable WriteBehind writeBehind;
@@ -108,8 +109,11 @@ public final class LogReplicaStore implements ReplicaStore {
                     spare.createIfPossible();
                     return spare;
                 })
-                .thenCompose(spare -> DiskTasks.submitTask(
-                                attachedDisk.writeExecutor(), loop, () -> LogLoader.loadLog(disk, catalog))
+                .thenCompose(spare -> DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> {
+                            LoadedLog loadedLog = LogLoader.loadLog(disk, catalog);
+                            loadedLog.unloggedMarker().createIfPossible();
+                            return loadedLog;
+                        })
                         .thenCompose(loadedLog -> openLog(loadedLog, spare, startNanos)));
     }
 
@@ -153,16 +157,19 @@ public final class LogReplicaStore implements ReplicaStore {
 
     /**
      * A full disk whose spare segment is used up must still free space, so the replica is dropped from the catalog. If it
-     * returns after a restart, it is either whole or marked corrupt. Start-up would not notice a missing dedicated file, so a replica that has one stays.
+     * returns after a restart, it is either whole or marked corrupt. After any other error a replica with a dedicated file stays, for the next attempt.
      */
     CompletableFuture<Void> deleteReplica(long serialNumber) {
         getWriteBehind().cancelStream(serialNumber);
         return getLog().writer()
                 .writeRecord(
                         LogRecord.newBuilder().setSerialNumber(serialNumber).setIsDeleted(true))
-                .whenComplete((_, _) -> {
+                .whenComplete((_, error) -> {
                     if (!(catalog.findEntry(serialNumber) instanceof Sealed entry && entry.hasDedicatedFile())) {
                         catalog.removeEntry(serialNumber);
+                    } else if (error != null && DiskTasks.unwrapIoException(error) instanceof DiskFullException) {
+                        catalog.removeEntry(serialNumber);
+                        requireNonNull(dedicatedFiles).deleteUnloggedFile(serialNumber);
                     }
                     getDefragmenter().removeReplica(serialNumber);
                     requireNonNull(reclaimer).recordDeletion();
@@ -192,7 +199,8 @@ public final class LogReplicaStore implements ReplicaStore {
                 writer,
                 new IndexCommitter(writer, catalog.getSegments()),
                 new LongOpenHashSet());
-        var dedicatedFiles = new DedicatedFiles(openLog);
+        var dedicatedFiles = new DedicatedFiles(openLog, loadedLog.unloggedMarker());
+        this.dedicatedFiles = dedicatedFiles;
         var policy = new WriteBehindPolicy(compactionMode);
         catalog.setDeletionListener(entry -> {
             if (entry instanceof Sealed sealed && sealed.hasDedicatedFile()) {

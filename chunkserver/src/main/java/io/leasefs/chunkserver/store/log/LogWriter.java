@@ -47,9 +47,11 @@ final class LogWriter {
             LogRecord.@Nullable Builder record,
             List<ByteBuffer> payload,
             int payloadBytes,
+            boolean isBackground,
             CompletableFuture<Long> result) {
-        boolean hasPayload() {
-            return payloadBytes > 0;
+        /** Packets and moved bytes stay out of the spare segment. Records and the indexes of seals may use it. */
+        boolean needsFreeSpace() {
+            return isBackground || (record != null && record.hasAppend());
         }
 
         /** A record is stored in two tables, and that of a move can have megabytes. */
@@ -88,7 +90,7 @@ final class LogWriter {
     private boolean hasLingered;
     private int skippedSliceCount;
 
-    /** While set, only records without a payload are written, into the spare segment. */
+    /** While set, only records and indexes are written, into the spare segment. */
     private boolean isDiskFull;
 
     private boolean isSegmentEndRequested;
@@ -101,7 +103,8 @@ final class LogWriter {
         this.spare = spare;
         this.pacer = new CommitPacer(loop.getNanoTime());
         this.budget = new BatchBudget(loop.getNanoTime());
-        this.nextAddress = Addresses.createAddress(loadedLog.nextSegment(), 0);
+        this.nextAddress = loadedLog.nextAddress();
+        this.isDiskFull = Addresses.getPosition(nextAddress) > 0;
     }
 
     void setBatchListener(Runnable listener) {
@@ -160,8 +163,8 @@ final class LogWriter {
      * Stores bytes that a later record will refer to, and returns their address. A record in the same batch could
      * survive a power loss that tears the bytes. The caller references them in the segment table at completion.
      */
-    CompletableFuture<Long> writeBlob(ByteBuffer bytes, boolean isBackground) {
-        return submitRequest(null, List.of(bytes), isBackground);
+    CompletableFuture<Long> writeBlob(List<ByteBuffer> bytes, boolean isBackground) {
+        return submitRequest(null, bytes, isBackground);
     }
 
     /** Makes the next batch start a segment, so that the current one can be reclaimed. */
@@ -176,7 +179,7 @@ final class LogWriter {
         for (ByteBuffer buffer : payload) {
             payloadBytes += buffer.remaining();
         }
-        var request = new Request(record, payload, payloadBytes, new CompletableFuture<>());
+        var request = new Request(record, payload, payloadBytes, isBackground, new CompletableFuture<>());
         (isBackground ? backgroundQueue : foregroundQueue).add(request);
         scheduleBatch();
         return request.result();
@@ -199,7 +202,7 @@ final class LogWriter {
         }
         long pacingDelayNanos = pacer.computeDelayNanos(loop.getNanoTime());
         if (isDiskFull
-                && (!backgroundQueue.isEmpty() || foregroundQueue.stream().anyMatch(Request::hasPayload))) {
+                && (!backgroundQueue.isEmpty() || foregroundQueue.stream().anyMatch(Request::needsFreeSpace))) {
             probeFreeSpace();
         } else if (pacingDelayNanos > 0 && lastBatchBytes < MAX_PACED_BATCH_BYTES) {
             loop.schedule(pacingDelayNanos, this::startBatch);
@@ -245,9 +248,9 @@ final class LogWriter {
 
     private void failPayloadRequests(IOException error) {
         List<Request> requests = Stream.concat(foregroundQueue.stream(), backgroundQueue.stream())
-                .filter(Request::hasPayload)
+                .filter(Request::needsFreeSpace)
                 .toList();
-        foregroundQueue.removeIf(Request::hasPayload);
+        foregroundQueue.removeIf(Request::needsFreeSpace);
         backgroundQueue.clear();
         loop.execute(() -> requests.forEach(request -> request.result().completeExceptionally(error)));
     }
@@ -282,7 +285,8 @@ final class LogWriter {
                 }
                 table.addRecords(record);
             }
-            payloads.addAll(request.payload());
+            // A batch that finds the disk full is written again.
+            request.payload().forEach(buffer -> payloads.add(buffer.duplicate()));
             payloadBytes += request.payloadBytes();
         }
         long startNanos = loop.getNanoTime();
@@ -293,7 +297,7 @@ final class LogWriter {
         Batch batch = BatchFormat.createBatch(address, table.build(), payloadBytes);
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitAction(
+                DiskTasks.submitWithResourceRetries(
                         attachedDisk.writeExecutor(),
                         loop,
                         () -> appender.writeBatch(address, batch, payloads, usesSpare)),

@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.log.LogReader.LoadedIndex;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.MoveRecord;
 import io.leasefs.protocol.ChunkId;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +42,8 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
     /** The copies, which nothing else references until the move is logged. */
     private final LongArrayList copyFootprint = new LongArrayList();
 
-    /** Presized and reused, because growing a buffer for each run would allocate three times the moved bytes. */
-    private final FastByteArrayOutputStream runBytes;
+    /** Grows without copying, and holds no memory between runs. */
+    private final ByteString.Output runBytes = ByteString.newOutput();
 
     private ExtentMap selectedExtents = ExtentMap.EMPTY;
     private int consumedCount;
@@ -52,18 +54,18 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
     ReplicaMover(OpenLog log, CatalogEntry entry, ExtentSelector selector) throws IOException {
         this.log = log;
         this.entry = entry;
-        this.extents = log.reader().getExtents(entry);
-        this.sealedPackets =
-                entry instanceof Sealed sealed ? log.reader().getIndex(sealed).packets() : null;
+        LoadedIndex sealedIndex = entry instanceof Sealed sealed ? log.reader().getIndex(sealed) : null;
+        if (sealedIndex != null && sealedIndex.isRebuilt()) {
+            throw new IOException("the index of replica " + entry.serialNumber() + " is damaged");
+        }
+        this.extents = sealedIndex == null ? log.reader().getExtents(entry) : sealedIndex.extents();
+        this.sealedPackets = sealedIndex == null ? null : sealedIndex.packets();
         IntPredicate isSelected = selector.selectExtents(extents);
         for (int index = 0; index < extents.getCount(); index++) {
             if (isSelected.test(index)) {
                 selectedExtents = selectedExtents.appendExtent(extents.getAddress(index), extents.getLength(index));
             }
         }
-        int extentBytes = selectedExtents.getCount() == 0 ? 0 : selectedExtents.getLength(0);
-        this.runBytes = new FastByteArrayOutputStream(
-                (int) Math.min(selectedExtents.getSizeBytes(), (long) STEP_BYTES + extentBytes));
     }
 
     long getSerialNumber() {
@@ -75,7 +77,7 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
     }
 
     int getRunLength() {
-        return runBytes.length;
+        return runBytes.size();
     }
 
     @Override
@@ -118,8 +120,7 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
     }
 
     /**
-     * Writes the extents that were consumed since the last call, or fails with the error of a read. No extent may be
-     * consumed until the result completes, because the write uses the run's buffer.
+     * Writes the extents that were consumed since the last call, or fails with the error of a read.
      */
     CompletableFuture<Void> writeRun() {
         if (readError != null) {
@@ -129,7 +130,7 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
             return completedFuture(null);
         }
         ExtentMap step = runExtents;
-        ByteBuffer bytes = ByteBuffer.wrap(runBytes.array, 0, runBytes.length);
+        List<ByteBuffer> bytes = runBytes.toByteString().asReadOnlyByteBufferList();
         runExtents = ExtentMap.EMPTY;
         runBytes.reset();
         return log.writer().writeBlob(bytes, true).thenAccept(address -> recordCopy(step, address));

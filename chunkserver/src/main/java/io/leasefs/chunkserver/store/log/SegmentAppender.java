@@ -50,7 +50,8 @@ final class SegmentAppender {
                 disk.syncDirectory(Addresses.DIRECTORY);
             }
             if (file == null) {
-                throw new IllegalStateException("no segment is open at position " + position);
+                // This process continues the spare segment of an earlier one.
+                file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(address)));
             }
             file.appendDurably(position, sources);
         } catch (IOException error) {

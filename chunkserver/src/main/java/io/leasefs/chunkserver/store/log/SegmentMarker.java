@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.store.log;
 
 import com.google.common.primitives.Ints;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Objects;
 
 /**
  * A segment number that only rises, stored as the name of an empty file. A rename is atomic and needs no data block, so
- * a marker advances on a full disk too. Methods block, and one thread at a time calls them.
+ * a marker advances on a full disk too. Methods block. Thread-safe.
  */
 final class SegmentMarker {
     /** The last segment that has had a synced batch. */
@@ -17,6 +18,9 @@ final class SegmentMarker {
 
     /** The last segment that may have been deleted. */
     static final String DELETED_SUFFIX = ".deleted";
+
+    /** The last segment at whose time a full disk made the store delete a dedicated file without a record. */
+    static final String UNLOGGED_SUFFIX = ".unlogged";
 
     private final Disk disk;
     private final String suffix;
@@ -34,12 +38,21 @@ final class SegmentMarker {
     }
 
     /** Returns 0 if the marker does not exist. */
-    int getSegment() {
+    synchronized int getSegment() {
         return segment;
     }
 
+    /** Creates the file now, because a full disk may refuse that when the marker must advance. */
+    synchronized void createIfPossible() throws IOException {
+        try {
+            disk.createFile(getPath(segment)).close();
+        } catch (DiskFullException _) {
+            // advanceTo tries again.
+        }
+    }
+
     /** Has no effect unless {@code newSegment} is higher. The change is durable after the next sync of the directory. */
-    void advanceTo(int newSegment) throws IOException {
+    synchronized void advanceTo(int newSegment) throws IOException {
         if (newSegment <= segment) {
             return;
         }

@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** How much of each segment file is live. Confined to the store's loop. */
 final class SegmentTable {
-    /** The counters of one segment. Headers and padding count in {@code sizeBytes} only. */
+    /** The counters of one segment. Tables and padding do not count in {@code payloadBytes}. */
     static final class Segment {
         final int number;
         long sizeBytes;
         long payloadBytes;
         long liveBytes;
+
+        /** The tables and the padding of small appends. */
+        long paddingBytes;
 
         /** The sync at start-up failed, so the last batch may be readable but not durable. */
         boolean hasFailedSync;
@@ -28,14 +31,14 @@ final class SegmentTable {
             this.number = number;
         }
 
-        /** Returns the share of the payload that is still referenced. */
-        double getLiveFraction() {
-            return payloadBytes == 0 ? 1 : (double) liveBytes / payloadBytes;
+        /** Returns the share of the payload, and of {@code paddingBytes} if {@code countsPadding}, that is still referenced. */
+        double getLiveFraction(boolean countsPadding) {
+            return payloadBytes == 0 ? 1 : (double) liveBytes / (payloadBytes + (countsPadding ? paddingBytes : 0));
         }
 
-        /** Padding counts in proportion, because copies of the live bytes would have padding too. */
-        long getDeadBytes() {
-            return (long) (sizeBytes * (1 - getLiveFraction()));
+        /** Other padding counts in proportion, because copies of the live bytes would have padding too. */
+        long getDeadBytes(boolean countsPadding) {
+            return (long) (sizeBytes * (1 - getLiveFraction(countsPadding)));
         }
     }
 

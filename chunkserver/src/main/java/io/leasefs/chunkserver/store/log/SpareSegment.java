@@ -5,6 +5,7 @@ import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,32 @@ import org.jspecify.annotations.Nullable;
  * space, so fences and deletions are still logged. Methods block.
  */
 record SpareSegment(Disk disk, long segmentBytes) {
-    private static final String PATH = Addresses.DIRECTORY + "/spare";
+    private static final String NAME = "spare";
+    private static final String PATH = Addresses.DIRECTORY + "/" + NAME;
     private static final String TEMPORARY_PATH = PATH + ".temporary";
     private static final int MAX_SPARE_BYTES = 4 << 20;
+
+    /**
+     * Returns whether the spare file has become the segment of {@code address}, and has only zeros from there on.
+     *
+     * @param names the listing of the log's directory
+     */
+    static boolean canContinueAt(Disk disk, List<String> names, long address) {
+        long position = Addresses.getPosition(address);
+        if (position == 0 || names.contains(NAME)) {
+            return false;
+        }
+        try (DiskFile file = disk.openFile(Addresses.getSegmentPath(Addresses.getSegment(address)))) {
+            if (file.getSize() <= position || file.getSize() > MAX_SPARE_BYTES) {
+                return false;
+            }
+            ByteBuffer unusedBytes = ByteBuffer.allocate((int) (file.getSize() - position));
+            file.readBytes(unusedBytes, position);
+            return unusedBytes.flip().equals(ByteBuffer.allocate(unusedBytes.capacity()));
+        } catch (IOException _) {
+            return false;
+        }
+    }
 
     /** Creates the file, unless it exists or the disk is full. */
     void createIfPossible() throws IOException {

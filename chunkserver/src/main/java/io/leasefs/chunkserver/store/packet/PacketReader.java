@@ -25,9 +25,12 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     /** Indexes the intact packets within the first {@code limitBytes}. */
     public PacketIndex scanPackets(long limitBytes) throws IOException {
-        return new PacketScanner(new PacketIndexBuilder())
-                .scanPackets(this, limitBytes, true)
-                .index();
+        return scanDurableBytes(limitBytes).index();
+    }
+
+    /** Does what {@link #scanPackets} does, and describes the damage too. */
+    public PacketScan scanDurableBytes(long limitBytes) throws IOException {
+        return new PacketScanner(new PacketIndexBuilder()).scanPackets(this, limitBytes, true);
     }
 
     /** Adds the intact, consecutive packets at the start of {@code buffer} to {@code builder}, and returns their length. */

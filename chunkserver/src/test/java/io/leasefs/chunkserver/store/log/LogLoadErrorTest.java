@@ -171,7 +171,7 @@ final class LogLoadErrorTest {
         fixture.appendRange(fixture.createReplica(), 0, 100);
         OpenLog log = ((LogReplicaStore) fixture.store).getLog();
         log.writer().endSegment();
-        long copyAddress = fixture.waitFor(log.writer().writeBlob(ByteBuffer.allocate(600_000), true));
+        long copyAddress = fixture.waitFor(log.writer().writeBlob(List.of(ByteBuffer.allocate(600_000)), true));
         int copySegment = Addresses.getSegment(copyAddress);
         log.catalog().getSegments().addLiveBytes(copySegment, 600_000);
         fixture.scheduler.runFor(MAINTENANCE_TIME);

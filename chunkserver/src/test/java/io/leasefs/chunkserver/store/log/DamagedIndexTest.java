@@ -1,0 +1,60 @@
+package io.leasefs.chunkserver.store.log;
+
+import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoreFixture;
+import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.chunkserver.wire.ExtentList;
+import io.leasefs.chunkserver.wire.SealRecord;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Damage to the index of a sealed replica costs none of its packets, in the log or in a dedicated file. */
+final class DamagedIndexTest {
+    private static final int REPLICA_BYTES = 70_000;
+
+    @ParameterizedTest
+    @EnumSource(CompactionMode.class)
+    void servesAllPacketsAfterDamageToAnyByteOfIndex(CompactionMode mode) throws IOException {
+        int indexLength = 1;
+        for (int offset = 0; offset < indexLength; offset++) {
+            var fixture = new StoreFixture(new LogStoreType(mode), 1, null);
+            UnsealedReplica open = fixture.createReplica();
+            fixture.appendRange(open, 0, REPLICA_BYTES);
+            var written = (SealedLogReplica) fixture.waitFor(open.sealReplica(0, REPLICA_BYTES));
+            fixture.scheduler.runFor(Duration.ofSeconds(30));
+            assertThat(written.createEntry().hasDedicatedFile()).isEqualTo(mode == CompactionMode.EAGER);
+            SealRecord seal = written.createEntry().seal();
+            indexLength = seal.getIndexLength();
+            fixture.simulatedDisk.flipBit(
+                    Addresses.getFilePath(seal.getIndexAddress(), written.getSerialNumber()),
+                    (int) Addresses.getPosition(seal.getIndexAddress()) + offset);
+
+            SealedReplica replica = fixture.restartWithOneReplica(SealedReplica.class);
+            assertThatThrownBy(replica::readExtent).isInstanceOf(DamagedReplicaException.class);
+            fixture.waitFor(replica.markCorrupt());
+
+            assertThat(replica).as("offset %d", offset).satisfies(_ -> verifyRange(replica, 0, REPLICA_BYTES));
+        }
+    }
+
+    /** A read would never advance past such an extent. */
+    @Test
+    void refusesEmptyExtent() {
+        ExtentList extents = ExtentList.newBuilder()
+                .addAddresses(Addresses.createAddress(1, 0))
+                .addLengths(0)
+                .build();
+
+        assertThatThrownBy(() -> ExtentMap.decodeExtents(extents)).hasMessageContaining("length 0");
+    }
+}
