@@ -44,6 +44,8 @@ final class HungDiskTest {
                 storeType);
         server = fixture.head;
         disk = server.disks.getFirst();
+        server.getReports().sendCommand(TERM, ReportCommand.newBuilder());
+        fixture.waitUntil(() -> server.getReports().acceptedTerm == TERM);
     }
 
     @Test
