@@ -21,6 +21,7 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -246,5 +247,22 @@ final class PipelineTest {
         assertThat(failure.getCode()).isEqualTo(expectedCode);
         assertThat(failure.getSuspectStorageId())
                 .isEqualTo(expectedSuspect.getEndpoint().getStorageId());
+    }
+
+    @Test
+    @ExpectedFailure("a paused server holds the write buffers of the head before it, and so its other writers, for 4 s")
+    void servesOtherPipelinesWhileDownstreamServerIsPaused() {
+        var limitedFixture = new ChunkServerFixture(
+                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 300_000, 1 << 30, 16_384));
+        Writer blockedWriter = limitedFixture.writeChunk(0, 100);
+        Writer otherWriter = limitedFixture.openWriter(
+                limitedFixture.describeCreate(1).setMembers(1, limitedFixture.spare.getEndpoint()));
+        limitedFixture.middle.host.pauseProcess();
+
+        blockedWriter.sendRange(100, 600_000);
+        otherWriter.sendRange(0, 100);
+        limitedFixture.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(otherWriter.acknowledged.getFlushPoint()).isEqualTo(100);
     }
 }

@@ -61,6 +61,7 @@ final class Checkpointer {
     private @Nullable CheckpointWriter writer;
     private long replayAddress;
     private long dueAtWrittenBytes;
+    private long notifiedAtWrittenBytes;
     private boolean isRunning;
 
     Checkpointer(OpenLog log, LoadedLog loadedLog, long minIntervalBytes) {
@@ -72,7 +73,10 @@ final class Checkpointer {
         this.dueAtWrittenBytes = loadedLog.isCheckpointCurrent() ? minIntervalBytes : 0;
     }
 
-    /** {@code listener} runs once the files include the loaded state, and after each later checkpoint. */
+    /**
+     * {@code listener} runs once the files include the loaded state, after each later checkpoint, and once per
+     * {@code minIntervalBytes} while a large checkpoint is postponed, because the disk may fill meanwhile.
+     */
     void start(Runnable listener) {
         completionListener = listener;
         log.writer().setBatchListener(this::requestCheckpointIfDue);
@@ -97,8 +101,12 @@ final class Checkpointer {
     }
 
     private void requestCheckpointIfDue() {
-        if (log.writer().getWrittenBytes() >= dueAtWrittenBytes) {
+        long writtenBytes = log.writer().getWrittenBytes();
+        if (writtenBytes >= dueAtWrittenBytes) {
             requestCheckpoint();
+        } else if (writtenBytes >= notifiedAtWrittenBytes + minIntervalBytes) {
+            notifiedAtWrittenBytes = writtenBytes;
+            completionListener.run();
         }
     }
 
@@ -195,6 +203,7 @@ final class Checkpointer {
                     long changeBytes =
                             firstSegment == 0 ? 0 : target.getSizeBytes() - startSizeBytes - Disk.BLOCK_BYTES;
                     replayAddress = address;
+                    notifiedAtWrittenBytes = writtenBytes;
                     dueAtWrittenBytes =
                             writtenBytes + Math.max(minIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * changeBytes);
                 });

@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -64,5 +65,19 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
 
         assertThat(creation).isCompletedExceptionally();
         assertThat(fixture.simulatedDisk.listFileSizes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the file store needs free space for the index of a seal")
+    void sealsOnCompletelyFullDisk() {
+        var fullFixture = new StoreFixture(new FileStoreType(), 1, null);
+        UnsealedReplica replica = fullFixture.createReplica();
+        fullFixture.appendRange(replica, 0, 70_000);
+        fullFixture.simulatedDisk.setFull(true);
+
+        CompletableFuture<?> seal = replica.sealReplica(0, 70_000);
+        fullFixture.waitUntil(seal::isDone);
+
+        assertThat(seal).isCompleted();
     }
 }

@@ -14,6 +14,7 @@ import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.testkit.ExpectedFailure;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -181,6 +182,17 @@ final class LogFragmentationTest {
         assertThat(countReads(replicas.getFirst())).isEqualTo(FLUSH_COUNT);
         fixture.scheduler.runFor(MAINTENANCE_TIME);
         assertContiguous(replicas, REPLICA_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure("a disk with more than 200 appends per second is never defragmented")
+    void defragmentsUnderSustainedHighAppendRate() throws IOException {
+        List<StoredReplica> replicas = sealReplicas(writeInterleavedReplicas());
+        fixture.simulatedDisk.setLatency(Duration.ofNanos(1000), Duration.ofNanos(2000));
+
+        appendFor(createReplica(REPLICA_COUNT), Duration.ofSeconds(40), Duration.ofMillis(4));
+
+        assertThat(countReads(replicas.getFirst())).isLessThan(FLUSH_COUNT);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.MoveRecord;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -133,6 +134,21 @@ final class LogLoadErrorTest {
         }
         fixture.host.crashProcess();
         deleteDurably(fixture.listSegments().getLast().getKey());
+
+        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getDamage())
+                .isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure("a last table that the device has replaced with zeros looks like a write that never happened")
+    void reportsOpenReplicaAsDamagedWhenLastTableIsZeroed() throws IOException {
+        UnsealedReplica replica = fixture.createReplica();
+        fixture.appendPacket(replica, 0, 100, true);
+        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 100);
+        fixture.host.cutPower();
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile("log/1.segment")) {
+            file.appendDurably(file.getSize() - Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
+        }
 
         assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getDamage())
                 .isNotNull();

@@ -84,9 +84,9 @@ final class LogSpaceTest {
     @Test
     void reclaimsPaddingOfSmallFlushesAtAnyAppendRateAndThenStops() throws IOException {
         int flushBytes = 200;
-        int flushCount = 1500;
+        int flushCount = 4000;
         fixture = new StoreFixture(new LogStoreType(), 1, null);
-        fixture.simulatedDisk.setCapacityBytes(16 << 20);
+        fixture.simulatedDisk.setCapacityBytes(32 << 20);
         List<UnsealedReplica> replicas =
                 IntStream.range(0, 8).mapToObj(this::createReplica).toList();
 
