@@ -41,6 +41,7 @@ public final class DiskTasks {
     }
 
     /** Does what {@link #submitTask} does, but the future always waits for the task to return. */
+    @SuppressWarnings("UnnecessaryMethodReference") // The wrapper hides the task from PendingOperations.
     public static <T> CompletableFuture<T> submitUnabortableTask(Executor executor, EventLoop loop, Task<T> task) {
         return submitTask(runnable -> executor.execute(runnable::run), loop, task);
     }
