@@ -1,18 +1,17 @@
 package io.leasefs.cli.record;
 
+import com.google.common.io.Closer;
 import io.leasefs.cli.common.Subcommand;
+import io.leasefs.cli.record.SpooledFeed.Role;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
-import io.leasefs.client.FeedClient;
 import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseHeldException;
-import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -20,8 +19,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,15 +38,6 @@ import picocli.CommandLine.Parameters;
 public final class RecordCommand extends Subcommand {
     private static final long DEFAULT_SPOOL_BYTES = 4L << 30;
     private static final long MIN_SPOOL_BYTES = 1 << 20;
-
-    /**
-     * With a spool the stream buffer can be small, because the spool holds the backlog. Without a spool, only the
-     * configured buffer holds the input during a stall.
-     */
-    private static final long SPOOLED_STREAM_BUFFER_BYTES = 2 << 20;
-
-    /** The lease outlasts an outage of the whole cluster, so waiting keeps the recording in its file. */
-    private static final Duration SPOOLED_TIMEOUT = Duration.ofMinutes(10);
 
     @Parameters(
             paramLabel = "PATH",
@@ -179,7 +172,11 @@ public final class RecordCommand extends Subcommand {
 
     private LeaseFsOutputStream openOutput(LeaseFsClient client) throws IOException {
         try {
-            if ((shouldTakeOver && recoverExistingFile(client)) || shouldAppend) {
+            LeaseFsOutputStream existingFile = shouldTakeOver ? takeOverExistingFile(client) : null;
+            if (existingFile != null) {
+                return existingFile;
+            }
+            if (shouldAppend) {
                 return client.appendFile(path.toString());
             }
             return client.createFile(path.toString(), CreateOptions.DEFAULT.withCreateParents(true));
@@ -191,66 +188,58 @@ public final class RecordCommand extends Subcommand {
         }
     }
 
-    /** Returns false if there is no file. */
-    private boolean recoverExistingFile(LeaseFsClient client) throws IOException {
+    /**
+     * Returns null if there is no file. It tries to append before it fences the writer, so that a refusal for another
+     * reason, such as a legal hold, leaves the writer alone.
+     */
+    private @Nullable LeaseFsOutputStream takeOverExistingFile(LeaseFsClient client) throws IOException {
         try {
-            client.recoverLease(path.toString());
-            return true;
+            try {
+                return client.appendFile(path.toString());
+            } catch (LeaseHeldException _) {
+                client.recoverLease(path.toString());
+                return client.appendFile(path.toString());
+            }
         } catch (NotFoundException _) {
-            return false;
+            return null;
         }
     }
 
     private void recordWithSpool(ClientConfig config, FileNames names) throws IOException {
-        try (SpoolDirectory directory = spoolDirectory.isPresent()
-                ? SpoolDirectory.openDirectory(spoolDirectory.get())
-                : SpoolDirectory.openDefaultDirectory(config.clusterId(), path.toString())) {
-            var spool =
-                    new Spool(directory, config.clusterId(), path.toString(), spoolBytes.orElse(DEFAULT_SPOOL_BYTES));
-            var splitter = new StreamSplitter(
-                    spool,
-                    names,
-                    new FlushSchedule.Settings(getFlushInterval(), mayFlushBetweenKeyFrames),
-                    InstantSource.system(),
-                    () -> System.nanoTime() / 1_000_000);
-            if (shouldDrain) {
-                splitter.endInput(false);
-            }
-            var recorder = new SpoolingRecorder(openStdin(), isStdinRegularFile(), spool, splitter);
-            TerminationSignals.installHandlers(path.toString(), recorder::requestStop);
-            recorder.runRecording(() -> {
-                uploadSpool(config, names, spool, splitter, recorder);
+        var settings = new SpooledFeed.Settings(
+                config,
+                names,
+                spoolBytes.orElse(DEFAULT_SPOOL_BYTES),
+                new FlushSchedule.Settings(getFlushInterval(), mayFlushBetweenKeyFrames),
+                openStdin(),
+                isStdinRegularFile());
+        List<SpoolDirectory> directories = spoolDirectory.isPresent()
+                ? List.of(SpoolDirectory.openDirectory(spoolDirectory.get()))
+                : SpoolDirectory.openDefaultDirectories(
+                        Path.of(System.getProperty("user.home"), ".leasefs", "spool"),
+                        config.clusterId(),
+                        path.toString());
+        try (Closer closer = Closer.create()) {
+            directories.forEach(closer::register);
+            var feed = new SpooledFeed(
+                    directories.getFirst(),
+                    settings,
+                    shouldDrain ? Role.DRAIN : shouldTakeOver ? Role.TAKE_OVER : Role.RECORD);
+            var stopRequest = new CompletableFuture<Boolean>();
+            stopRequest.thenRun(feed::requestStop);
+            TerminationSignals.installHandlers(path.toString(), () -> stopRequest.complete(true));
+            // Two recorders of one feed on one machine, as during a takeover, leave two default spools.
+            Future<Boolean> drains = SpoolingRecorder.startThread("spool-drain", () -> {
+                for (SpoolDirectory directory : directories.subList(1, directories.size())) {
+                    var drain = new SpooledFeed(directory, settings, Role.DRAIN);
+                    stopRequest.thenRun(drain::requestStop);
+                    drain.runRecording(_ -> {});
+                }
                 return true;
             });
+            feed.runRecording(length -> Recorder.printAcknowledgement(stdout, length));
+            SpoolingRecorder.getResult(drains);
         }
-    }
-
-    /** Runs beside the thread that reads the input, because the client takes most of the start-up time. */
-    private void uploadSpool(
-            ClientConfig config, FileNames names, Spool spool, StreamSplitter splitter, SpoolingRecorder recorder)
-            throws IOException, InterruptedException {
-        LeaseFsClient client = LeaseFsClient.connect(config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
-                .withOperationTimeout(SPOOLED_TIMEOUT)
-                .withFlushTimeout(SPOOLED_TIMEOUT));
-        // Another recorder may own the feed, so the files of a drain form a feed of their own.
-        String feedName = shouldDrain ? path + "/drain-" + Long.toHexString(spool.getRecorderId()) : path.toString();
-        var uploader = new SegmentUploader(spool, new FeedClient(client.getAsyncClient()), feedName, names, length -> {
-            recorder.recordAcknowledgement();
-            Recorder.printAcknowledgement(stdout, length);
-        });
-        try {
-            uploader.uploadSegments(shouldTakeOver ? Mode.TAKE_OVER : Mode.START, names.isSeries() && !shouldDrain);
-        } catch (LeaseHeldException error) {
-            throw new IOException(error.getMessage() + "; --take-over fences it", error);
-        } catch (LeaseLostException error) {
-            if (uploader.handOverFeed()) {
-                // The successor has the rest of this stream, so no restart continues it.
-                splitter.endInput(false);
-            }
-            throw error;
-        }
-        // Not after a failure: in an outage a close waits for seconds, which would delay a restart.
-        client.close();
     }
 
     /** Closing a channel ends a blocked read without dropping bytes, which System.in cannot do. */

@@ -1,5 +1,6 @@
 package io.leasefs.cli.record;
 
+import com.google.common.primitives.Longs;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
 import java.util.ArrayDeque;
@@ -31,8 +32,9 @@ final class Segment {
     /** Returns the input offset that corresponds to a length of the segment's file. */
     long convertToOffset(long fileLength) {
         SpoolPosition start = record.getStart();
-        return Math.min(
+        return Longs.min(
                 record.hasMaxWrittenOffset() ? record.getMaxWrittenOffset() : Long.MAX_VALUE,
+                record.hasEndOffset() ? record.getEndOffset() : Long.MAX_VALUE,
                 start.getOffset() + fileLength - start.getHeader().size());
     }
 

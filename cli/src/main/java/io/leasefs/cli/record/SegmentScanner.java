@@ -17,6 +17,7 @@ import java.util.Map;
 /** A {@link BoundaryScanner} that starts at a segment's checkpoint, and reports offsets of the spool. */
 final class SegmentScanner implements SplitListener {
     private static final int READ_BYTES = 64 << 10;
+    private static final int MAX_GROUP_FRAME_COUNT = 1024;
 
     private final BoundaryScanner scanner = new BoundaryScanner(this);
     private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
@@ -46,9 +47,20 @@ final class SegmentScanner implements SplitListener {
                 }
             }
         }
-        boolean needsNoHeader = scanner.getFormat() == ContainerFormat.UNSTRUCTURED
-                && position.getHeader().isEmpty();
-        return needsNoHeader ? SpoolPosition.newBuilder().setOffset(maxOffset).build() : position;
+        return scanner.needsNoHeader(position)
+                ? SpoolPosition.newBuilder().setOffset(maxOffset).build()
+                : position;
+    }
+
+    /** Returns whether a file can start at any offset after {@code lastEntryPoint}. */
+    boolean needsNoHeader(SpoolPosition lastEntryPoint) {
+        return getFormat() == ContainerFormat.UNSTRUCTURED
+                && lastEntryPoint.getHeader().isEmpty();
+    }
+
+    /** Declares that the checkpoint is no boundary. */
+    void skipToNextBoundary() {
+        scanner.skipToNextBoundary();
     }
 
     static SpoolPosition convertToPosition(EntryPoint entryPoint) {
@@ -58,7 +70,7 @@ final class SegmentScanner implements SplitListener {
                 .build();
     }
 
-    /** Scans some of the bytes that {@code log} has beyond the scanned ones, and returns false if there are none. */
+    /** Scans some of the bytes that {@code log} has beyond the scanned ones, and returns false at a gap or the end. */
     boolean scanStoredBytes(SpoolLog log) throws IOException {
         scanner.scanBytes(readUnscannedBytes(log));
         offset += buffer.remaining();
@@ -76,11 +88,13 @@ final class SegmentScanner implements SplitListener {
         return result;
     }
 
-    /** Makes the scanned bytes independent of their offset in a file. It may be repeated after a failure. */
-    void applyReplacements(SpoolLog log) throws IOException {
-        for (Map.Entry<Long, ByteString> replacement : replacementsByOffset.entrySet()) {
-            log.writeBytes(replacement.getKey(), replacement.getValue().asReadOnlyByteBuffer());
-        }
+    /** Makes the scanned bytes before {@code endOffset} independent of their offset in a file. */
+    void applyReplacements(SpoolLog log, long endOffset) {
+        replacementsByOffset.forEach((replacedOffset, replacement) -> {
+            if (replacedOffset < endOffset) {
+                log.replaceBytes(replacedOffset, replacement);
+            }
+        });
         replacementsByOffset.clear();
     }
 
@@ -94,6 +108,15 @@ final class SegmentScanner implements SplitListener {
             return streamStartOffset;
         }
         return scanner.getFirstKeyFrameOffset() < 0 ? -1 : streamStartOffset + scanner.getFirstKeyFrameOffset();
+    }
+
+    /** Also returns true for data without key frames, and for video whose key frames are not recognized. */
+    boolean hasKeyFrame() {
+        return switch (getFormat()) {
+            case UNSTRUCTURED -> true;
+            case MPEG_TS -> getFirstKeyFrameOffset() >= 0 || scanner.getFrameCount() > MAX_GROUP_FRAME_COUNT;
+            case FRAGMENTED_MP4, MATROSKA -> scanner.getBoundary() > 0;
+        };
     }
 
     ContainerFormat getFormat() {
@@ -110,7 +133,7 @@ final class SegmentScanner implements SplitListener {
     }
 
     private ByteBuffer readUnscannedBytes(SpoolLog log) throws IOException {
-        log.readBytes(offset, buffer.clear().limit(Math.clamp(log.getEndOffset() - offset, 0, READ_BYTES)));
+        log.readBytes(offset, buffer.clear().limit(Math.clamp(log.getIntactEndOffset(offset) - offset, 0, READ_BYTES)));
         return buffer.flip();
     }
 

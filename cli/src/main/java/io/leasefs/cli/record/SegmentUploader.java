@@ -10,12 +10,12 @@ import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.client.FeedClient;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.UnauthenticatedException;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FeedOwner;
 import io.leasefs.protocol.wire.FeedResult;
-import io.leasefs.protocol.wire.RecoveredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -69,7 +69,8 @@ final class SegmentUploader {
     }
 
     static boolean isPermanent(LeaseFsException error) {
-        return PERMANENT_ERRORS.contains(error.getCode());
+        return PERMANENT_ERRORS.contains(error.getCode())
+                && !(error instanceof UnauthenticatedException refusal && refusal.isTokenSuspended());
     }
 
     /** Returns once the spool is drained and all files are closed. */
@@ -78,11 +79,6 @@ final class SegmentUploader {
                 .setMode(firstMode)
                 .setRecorderId(owner.getRecorderId())
                 .setIsSeries(isSeries);
-        // A standby fences the other recorder only once it has a key frame of its own, so that every frame is in the
-        // file of at least one of the two.
-        while (firstMode == Mode.TAKE_OVER && !spool.hasNewFlushTargetOrEnd()) {
-            Thread.sleep(POLL_INTERVAL.dividedBy(10));
-        }
         String lastMessage = "";
         do {
             boolean isClaimed = false;
@@ -188,6 +184,7 @@ final class SegmentUploader {
     }
 
     private void copyBytes(long startOffset, long endOffset, AsyncWriter writer) throws IOException {
+        spool.getLog().verifyBytes(startOffset, endOffset);
         for (long offset = startOffset; offset < endOffset; offset += COPY_BYTES) {
             spool.getLog().readBytes(offset, buffer.clear().limit((int) Math.min(COPY_BYTES, endOffset - offset)));
             waitForResult(writer.write(buffer.flip()));
@@ -196,14 +193,12 @@ final class SegmentUploader {
 
     private long waitForRecoveredOffset(Segment segment) throws IOException, InterruptedException {
         SegmentRecord record = segment.record;
-        long recoveredOffset = segment.acknowledgedOffset;
-        for (RecoveredFile file : waitForRecovery(record).getRecoveredFilesList()) {
-            if (file.getFileId() == record.getFileId()) {
-                recoveredOffset =
-                        Math.max(record.getCheckpoint().getOffset(), segment.convertToOffset(file.getLength()));
-            }
-        }
-        return recoveredOffset;
+        // A later recovery of the same file includes the bytes that another writer has appended.
+        return waitForRecovery(record).getRecoveredFilesList().stream()
+                .filter(file -> file.getFileId() == record.getFileId())
+                .findFirst()
+                .map(file -> Math.max(record.getCheckpoint().getOffset(), segment.convertToOffset(file.getLength())))
+                .orElse(segment.acknowledgedOffset);
     }
 
     private void detachLostFile(Segment segment) throws IOException, InterruptedException {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * has acknowledged it up to a later entry point. Thread-safe.
  *
  * <p>Invariant: the stored index names a file before the file gets a byte, and no longer needs a data file before that
- * is deleted. So a restart can always tell which input the cluster lacks.
+ * is deleted. So a restart can always tell which input the cluster lacks. The index may be stored whenever the lock is
+ * free, so each method leaves a segment for all input that the cluster lacks, and at most one segment without an end.
  */
 final class Spool {
     private static final int MAX_DATA_FILE_BYTES = 4 << 20;
@@ -32,8 +33,10 @@ final class Spool {
     private static final int MAX_MERGED_FLUSH_BYTES = 16 << 20;
 
     private final SpoolDirectory directory;
+    private final IndexFiles indexFiles;
     private final SpoolIndex identity;
     private final SpoolLog log;
+    private final StdinConsumer stdinConsumer;
     private final long capacityBytes;
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final ArrayDeque<Long> recentEndOffsets = new ArrayDeque<>();
@@ -45,7 +48,8 @@ final class Spool {
     Spool(SpoolDirectory directory, String clusterId, String feedName, long capacityBytes) throws IOException {
         this.directory = directory;
         this.capacityBytes = capacityBytes;
-        SpoolIndex index = directory
+        indexFiles = new IndexFiles(directory);
+        SpoolIndex index = indexFiles
                 .readIndex()
                 .orElseGet(() -> SpoolIndex.newBuilder()
                         .setClusterId(clusterId)
@@ -56,49 +60,34 @@ final class Spool {
             throw new IOException("the spool directory %s belongs to %s in cluster %s; each feed needs its own"
                     .formatted(directory.getPath(), index.getFeedName(), index.getClusterId()));
         }
-        identity = index.toBuilder().clearSegments().build();
         long firstOffset = index.getSegmentsList().stream()
                 .mapToLong(record -> record.getCheckpoint().getOffset())
                 .min()
                 .orElse(0);
         if (index.getSegmentsCount() == 0) {
-            new SpoolLog(directory.getPath(), 1, 0).deleteAllFiles();
+            new SpoolLog(directory, 1, Long.MAX_VALUE - 1, 0).deleteAllFiles();
         }
-        log = new SpoolLog(directory.getPath(), Math.min(MAX_DATA_FILE_BYTES, capacityBytes / 8), firstOffset);
-        for (SegmentRecord record : index.getSegmentsList()) {
-            restoreSegment(record);
-        }
+        log = new SpoolLog(
+                directory,
+                Math.min(MAX_DATA_FILE_BYTES, capacityBytes / 8),
+                firstOffset,
+                index.getUnverifiedEndOffset());
+        stdinConsumer = new StdinConsumer(directory, log);
+        identity = index.toBuilder()
+                .clearSegments()
+                .setUnverifiedEndOffset(log.getUnverifiedEndOffset())
+                .build();
+        segments.addAll(SegmentRestorer.restoreSegments(log, index.getSegmentsList()));
         // A killed recorder may have left seconds of input in the page cache.
         log.syncBytes();
         restoredEndOffset = log.getEndOffset();
         hasRestoredStream = findLiveSegment() != null;
-        saveIndex();
+        trySaveIndex();
     }
 
-    private void restoreSegment(SegmentRecord record) throws IOException {
-        if (record.getCheckpoint().getOffset() <= log.getEndOffset()) {
-            var segment = new Segment(record);
-            segments.add(segment);
-            if (record.getFileId() != 0
-                    && !(record.hasMaxWrittenOffset() && record.getMaxWrittenOffset() < log.getEndOffset())) {
-                changeRecord(segment, builder -> builder.setMaxWrittenOffset(log.getEndOffset()));
-            }
-            if (record.hasEndOffset()) {
-                endSegment(segment, findSurvivingEndOffset(record));
-            }
-        }
-    }
-
-    /** A power loss can cut the input inside a frame of a segment that had already ended. */
-    private long findSurvivingEndOffset(SegmentRecord record) throws IOException {
-        if (record.getEndOffset() <= log.getEndOffset()) {
-            return record.getEndOffset();
-        }
-        var scanner = new SegmentScanner(record);
-        while (scanner.scanStoredBytes(log)) {
-            scanner.drainEntryPoints();
-        }
-        return scanner.isTruncated() ? scanner.getBoundary() : scanner.getOffset();
+    /** Appends bytes of a pipe or socket on stdin, and returns false if it took none. One thread may call it. */
+    boolean appendFromStdin() throws IOException {
+        return stdinConsumer.appendBytes();
     }
 
     Path getPath() {
@@ -154,9 +143,9 @@ final class Spool {
         return hasFlushTargetAfter(-1);
     }
 
-    /** Returns whether some of this process's input is ready for the cluster, or no more input can come. */
-    synchronized boolean hasNewFlushTargetOrEnd() {
-        return isInputClosed || !hasSpace() || hasFlushTargetAfter(restoredEndOffset);
+    /** Returns whether some of this process's input is ready for the cluster. */
+    boolean hasNewFlushTarget() {
+        return hasFlushTargetAfter(restoredEndOffset);
     }
 
     private synchronized boolean hasFlushTargetAfter(long offset) {
@@ -210,11 +199,16 @@ final class Spool {
         return restoredEndOffset - offset;
     }
 
-    /** A backlog leaves space on the disk for the indexes, without which no recorder can upload and delete its own. */
+    /** A backlog leaves space on the disk, because a copy-on-write file system needs some to overwrite the index. */
     synchronized boolean hasSpace() {
         return log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES <= capacityBytes
                 && segments.size() < MAX_SEGMENT_COUNT
                 && !(hasFlushTarget() && directory.getUsableBytes() < MIN_USABLE_DISK_BYTES);
+    }
+
+    /** Returns whether the spool is full although it has nothing for the cluster. */
+    synchronized boolean isFullWithoutBacklog() {
+        return segments.size() <= 1 && !hasFlushTarget() && !hasSpace();
     }
 
     synchronized Segment addSegment(SegmentRecord.Builder record) {
@@ -225,7 +219,22 @@ final class Spool {
         return segment;
     }
 
-    synchronized void endSegment(Segment segment, long endOffset) {
+    /** Ends {@code segment} and adds its successor in one step. */
+    synchronized Segment replaceLiveSegment(Segment segment, long endOffset, SegmentRecord.Builder successor) {
+        endLiveSegment(segment, endOffset);
+        return addSegment(successor);
+    }
+
+    /** A remainder that no input has continued is dropped. */
+    synchronized void endLiveSegment(Segment segment, long endOffset) {
+        if (segment.record.getIsRemainder()) {
+            dropSegment(segment);
+        } else {
+            endSegment(segment, endOffset);
+        }
+    }
+
+    private void endSegment(Segment segment, long endOffset) {
         changeRecord(segment, record -> record.setEndOffset(endOffset));
         if (!segment.isAcknowledged()) {
             FlushTarget last = segment.flushTargets.peekLast();
@@ -337,8 +346,7 @@ final class Spool {
         waitUntilIndexSaved();
     }
 
-    /** Like {@link #removeSegment}, but leaves the index stale. */
-    synchronized void dropSegment(Segment segment) {
+    private void dropSegment(Segment segment) {
         segments.remove(segment);
         isIndexStale = true;
     }
@@ -350,7 +358,8 @@ final class Spool {
         }
     }
 
-    private boolean trySaveIndex() {
+    /** After a failure the index is stale, and the next change or timer saves it. */
+    synchronized boolean trySaveIndex() {
         try {
             saveIndex();
             return true;
@@ -369,15 +378,17 @@ final class Spool {
     /** Deletes the files of a spool that has no segment. */
     synchronized void deleteIfEmpty() throws IOException {
         if (segments.isEmpty()) {
-            directory.deleteIndex();
             log.deleteAllFiles();
+            directory.deleteFile(StdinConsumer.MARKER_NAME);
+            indexFiles.deleteFiles();
+            isIndexStale = false;
         }
     }
 
     private void saveIndex() throws IOException {
         SpoolIndex.Builder index = identity.toBuilder();
         segments.forEach(segment -> index.addSegments(segment.record));
-        directory.writeIndex(index.build());
+        indexFiles.writeIndex(index.build());
         isIndexStale = false;
         log.deleteFilesBefore(getFirstNeededOffset());
     }

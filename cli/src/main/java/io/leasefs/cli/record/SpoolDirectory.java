@@ -1,33 +1,36 @@
 package io.leasefs.cli.record;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
-import io.leasefs.cli.wire.SpoolIndex;
 import io.leasefs.metadata.raft.storage.DurableFiles;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
-/** The directory of a spool, which one process locks, and its index file. docs/formats/spool.md has the format. */
-final class SpoolDirectory implements Closeable {
-    private static final long MAGIC = 0x4C465353504F4F4CL;
-    private static final int VERSION = 1;
-    private static final int PREAMBLE_BYTES = Long.BYTES + 2 * Integer.BYTES;
+/** The directory of a spool, which one process locks, and the operations on its files. */
+class SpoolDirectory implements Closeable {
+    private static final String LOCK_NAME = "lock";
 
     private final Path path;
     private final FileChannel lockChannel;
 
-    private SpoolDirectory(Path path, FileChannel lockChannel) {
+    SpoolDirectory(Path path, FileChannel lockChannel) {
         this.path = path;
         this.lockChannel = lockChannel;
     }
@@ -37,25 +40,47 @@ final class SpoolDirectory implements Closeable {
                 .orElseThrow(() -> new IOException("another recorder is using the spool directory " + path));
     }
 
-    /** Opens the first of a feed's directories that is not in use, so that a restart finds the same one. */
-    static SpoolDirectory openDefaultDirectory(String clusterId, String feedName) throws IOException {
-        String name = Hashing.sha256()
-                .hashString(clusterId + feedName, StandardCharsets.UTF_8)
-                .toString()
-                .substring(0, 16);
-        for (int number = 1; ; number++) {
-            Optional<SpoolDirectory> directory = tryOpenDirectory(
-                    Path.of(System.getProperty("user.home"), ".leasefs", "spool", name + "-" + number));
-            if (directory.isPresent()) {
-                return directory.get();
-            }
+    /**
+     * Opens each of a feed's directories below {@code parent} that is neither empty nor in use, the most recently
+     * written one first. If there is none, it opens an empty one.
+     */
+    static List<SpoolDirectory> openDefaultDirectories(Path parent, String clusterId, String feedName)
+            throws IOException {
+        String prefix = Hashing.sha256()
+                        .hashString(clusterId + feedName, StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, 16)
+                + "-";
+        var pathsByWriteTime = new ArrayList<Path>();
+        if (Files.isDirectory(parent)) {
+            DurableFiles.listDirectory(parent).stream()
+                    .filter(path -> path.getFileName().toString().startsWith(prefix) && getWriteTimeMillis(path) > 0)
+                    .map(path -> Map.entry(path, getWriteTimeMillis(path)))
+                    .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                    .forEach(entry -> pathsByWriteTime.add(entry.getKey()));
         }
+        var directories = new ArrayList<SpoolDirectory>();
+        for (Path path : pathsByWriteTime) {
+            tryOpenDirectory(path).ifPresent(directories::add);
+        }
+        for (int number = 1; directories.isEmpty(); number++) {
+            tryOpenDirectory(parent.resolve(prefix + number)).ifPresent(directories::add);
+        }
+        return directories;
+    }
+
+    /** Returns 0 for an empty spool. */
+    private static long getWriteTimeMillis(Path path) {
+        File[] files = path.toFile().listFiles((_, name) -> !name.equals(LOCK_NAME));
+        return files == null
+                ? 0
+                : Arrays.stream(files).mapToLong(File::lastModified).max().orElse(0);
     }
 
     private static Optional<SpoolDirectory> tryOpenDirectory(Path path) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        FileChannel channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+        FileChannel channel = FileChannel.open(path.resolve(LOCK_NAME), CREATE, WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             return Optional.empty();
@@ -71,51 +96,54 @@ final class SpoolDirectory implements Closeable {
         return path.toFile().getUsableSpace();
     }
 
-    Optional<SpoolIndex> readIndex() throws IOException {
-        Path file = getIndexFile();
-        if (Files.notExists(file)) {
-            return Optional.empty();
-        }
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-        if (bytes.limit() < PREAMBLE_BYTES || bytes.getLong() != MAGIC) {
-            throw new IOException(file + " is not the index of a spool");
-        }
-        int version = bytes.getInt();
-        if (version != VERSION) {
-            throw new IOException("%s has format version %d, expected %d".formatted(file, version, VERSION));
-        }
-        if (bytes.getInt() != Hashing.crc32c().hashBytes(bytes.slice()).asInt()) {
-            throw new IOException(file + " fails its CRC32C; move the spool directory away to record without it");
-        }
-        return Optional.of(SpoolIndex.parseFrom(bytes));
-    }
-
-    void writeIndex(SpoolIndex index) throws IOException {
-        byte[] body = index.toByteArray();
-        ByteBuffer bytes = ByteBuffer.allocate(PREAMBLE_BYTES + body.length)
-                .putLong(MAGIC)
-                .putInt(VERSION)
-                .putInt(Hashing.crc32c().hashBytes(body).asInt())
-                .put(body);
-        Path temporaryFile = path.resolve("index.tmp");
+    /** Returns no bytes if the file does not exist. */
+    ByteBuffer readFile(String name) throws IOException {
         try {
-            Files.write(temporaryFile, bytes.array(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        } catch (IOException error) {
-            throw new IOException("cannot write %s: %s".formatted(temporaryFile, error.getMessage()), error);
+            return ByteBuffer.wrap(Files.readAllBytes(path.resolve(name)));
+        } catch (NoSuchFileException _) {
+            return ByteBuffer.allocate(0);
         }
-        DurableFiles.renamePath(temporaryFile, getIndexFile());
     }
 
-    void deleteIndex() throws IOException {
-        Files.deleteIfExists(getIndexFile());
+    /** Creates the file if it does not exist, and leaves the position of {@code bytes} as it is. */
+    void writeFile(String name, long position, ByteBuffer bytes) throws IOException {
+        try (FileChannel channel = FileChannel.open(
+                path.resolve(name),
+                Set.of(CREATE, WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            for (ByteBuffer source = bytes.slice(); source.hasRemaining(); ) {
+                channel.write(source, position + source.position());
+            }
+        } catch (IOException error) {
+            throw new IOException("cannot write %s: %s".formatted(path.resolve(name), error.getMessage()), error);
+        }
+    }
+
+    void truncateFile(String name, long length) throws IOException {
+        try (FileChannel channel = FileChannel.open(path.resolve(name), WRITE)) {
+            channel.truncate(length);
+        }
+    }
+
+    /** Does nothing if the file does not exist. */
+    void syncFile(String name) throws IOException {
+        try {
+            DurableFiles.syncPath(path.resolve(name));
+        } catch (NoSuchFileException _) {
+            // Another thread has deleted the file, because the cluster has acknowledged it.
+        }
+    }
+
+    void syncDirectory() throws IOException {
+        DurableFiles.syncPath(path);
+    }
+
+    void deleteFile(String name) throws IOException {
+        Files.deleteIfExists(path.resolve(name));
     }
 
     @Override
     public void close() throws IOException {
         lockChannel.close();
-    }
-
-    private Path getIndexFile() {
-        return path.resolve("index");
     }
 }

@@ -51,6 +51,10 @@ final class SpoolingRecorder {
         splitter.requestStop();
     }
 
+    boolean isStopRequested() {
+        return isStopRequested;
+    }
+
     /** Any thread may call it. */
     void recordAcknowledgement() {
         lastProgressNanoTime = System.nanoTime();
@@ -194,13 +198,13 @@ final class SpoolingRecorder {
                 error);
     }
 
-    private static <T> Future<T> startThread(String name, Callable<T> action) {
+    static <T> Future<T> startThread(String name, Callable<T> action) {
         var task = new FutureTask<>(action);
         Thread.ofPlatform().daemon().name(name).start(task);
         return task;
     }
 
-    private static <T> T getResult(Future<T> task) throws IOException {
+    static <T> T getResult(Future<T> task) throws IOException {
         try {
             return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task));
         } catch (ExecutionException error) {

@@ -3,7 +3,6 @@ package io.leasefs.cli.record;
 import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
-import io.leasefs.client.recording.ContainerFormat;
 import io.leasefs.client.recording.EntryPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,6 +38,7 @@ final class StreamSplitter {
     private @Nullable LiveStream stream;
     private long stopDeadlineMillis = Long.MAX_VALUE;
     private boolean isStopped;
+    private volatile boolean hasNewKeyFrame;
 
     StreamSplitter(
             Spool spool,
@@ -76,7 +76,7 @@ final class StreamSplitter {
             return true;
         }
         prepareSegment();
-        boolean hasAdded = spool.getLog().appendFromStdin();
+        boolean hasAdded = spool.appendFromStdin();
         runTimers();
         return hasAdded;
     }
@@ -93,7 +93,9 @@ final class StreamSplitter {
                         || nowMillis >= stopDeadlineMillis
                         || !schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis))) {
             stopAtBoundary();
-        } else if (live != null && !live.segment.record.getIsRemainder() && schedule.isFlushDue(nowMillis)) {
+        } else if (live != null
+                && !live.segment.record.getIsRemainder()
+                && (schedule.isFlushDue(nowMillis) || spool.isFullWithoutBacklog())) {
             long offset = schedule.mayFlushAtBoundary(live.scanner.getFormat(), nowMillis)
                     ? live.scanner.getBoundary()
                     : live.lastEntryPoint.getOffset();
@@ -117,7 +119,14 @@ final class StreamSplitter {
     /** Returns whether the bytes after the last boundary fill so much of the spool that no upload can make room. */
     synchronized boolean exceedsSpool() {
         return stream != null
+                && stream.lastTargetOffset >= stream.scanner.getBoundary()
+                && spool.isFullWithoutBacklog()
                 && spool.getLog().getEndOffset() - stream.scanner.getBoundary() > spool.getCapacityBytes() * 3 / 8;
+    }
+
+    /** Returns whether this process's input has reached a point from which its files can be played. */
+    boolean hasNewKeyFrame() {
+        return hasNewKeyFrame;
     }
 
     synchronized boolean isStopped() {
@@ -133,12 +142,15 @@ final class StreamSplitter {
         long discardedBytes = 0;
         scanNewBytes(monotonicMillis.getAsLong());
         if (!isStopped && stream != null) {
-            discardedBytes = endStream(stream, isComplete && !stream.isRestored);
+            long endOffset = getStreamEndOffset(stream, isComplete && !stream.isRestored);
+            boolean isReported = !stream.isRestored && !stream.segment.record.getIsRemainder();
+            discardedBytes = isReported ? stream.scanner.getOffset() - endOffset : 0;
+            spool.endLiveSegment(stream.segment, endOffset);
             stream = null;
         }
         isStopped = true;
         spool.closeInput();
-        spool.saveIndexIfStale();
+        spool.trySaveIndex();
         return discardedBytes;
     }
 
@@ -147,7 +159,7 @@ final class StreamSplitter {
         LiveStream live = stream;
         long offset = spool.getLog().getEndOffset();
         if (live == null) {
-            stream = startStream(offset);
+            stream = new LiveStream(spool.addSegment(createRecord(createPosition(offset), offset)));
         } else if (isHeaderless(live) && live.scanner.getBoundary() == offset && isRollOverDue(live)) {
             startSegment(live, createPosition(offset), live.segment.record.getStreamStartOffset());
         }
@@ -164,21 +176,18 @@ final class StreamSplitter {
             if (live.scanner.isContinued(log)) {
                 continueStream(live);
             } else {
-                LiveStream previous = live;
-                live = startStream(previous.scanner.getOffset());
+                long offset = live.scanner.getOffset();
+                live = new LiveStream(spool.replaceLiveSegment(
+                        live.segment, getStreamEndOffset(live, false), createRecord(createPosition(offset), offset)));
                 stream = live;
-                endStream(previous, false);
             }
         }
         handleScanResults(live);
         while (live.scanner.scanStoredBytes(log)) {
             handleScanResults(live);
             schedule.recordInput(live.scanner.getBoundary(), nowMillis);
+            hasNewKeyFrame = hasNewKeyFrame || live.scanner.hasKeyFrame();
         }
-    }
-
-    private LiveStream startStream(long offset) {
-        return new LiveStream(addSegment(createPosition(offset), offset));
     }
 
     private static SpoolPosition createPosition(long offset) {
@@ -192,8 +201,8 @@ final class StreamSplitter {
         }
     }
 
-    private void handleScanResults(LiveStream live) throws IOException {
-        live.scanner.applyReplacements(spool.getLog());
+    private void handleScanResults(LiveStream live) {
+        live.scanner.applyReplacements(spool.getLog(), Long.MAX_VALUE);
         for (EntryPoint entryPoint : live.scanner.drainEntryPoints()) {
             live.lastEntryPoint = SegmentScanner.convertToPosition(entryPoint);
             schedule.recordEntryPoint(entryPoint.offset(), monotonicMillis.getAsLong());
@@ -223,45 +232,41 @@ final class StreamSplitter {
             return;
         }
         long boundary = live.scanner.getBoundary();
-        spool.endSegment(live.segment, boundary);
         SpoolPosition start = isHeaderless(live)
                 ? live.lastEntryPoint.toBuilder().setOffset(boundary).build()
                 : live.lastEntryPoint;
         if (isHeaderless(live) && boundary == spool.getLog().getEndOffset()) {
+            spool.endLiveSegment(live.segment, boundary);
             stream = null;
         } else {
-            live.segment = addSegment(start, live.segment.record.getStreamStartOffset());
-            spool.changeRecord(live.segment, record -> record.setPreviousEndOffset(boundary));
+            live.segment = spool.replaceLiveSegment(
+                    live.segment,
+                    boundary,
+                    createRecord(start, live.segment.record.getStreamStartOffset())
+                            .setPreviousEndOffset(boundary));
         }
     }
 
-    private long endStream(LiveStream live, boolean isComplete) {
-        long streamEndOffset = live.scanner.getOffset();
-        if (live.segment.record.getIsRemainder()) {
-            spool.dropSegment(live.segment);
-            return 0;
-        }
-        long endOffset = isComplete || !live.scanner.isTruncated() ? streamEndOffset : live.scanner.getBoundary();
-        spool.endSegment(live.segment, endOffset);
-        return live.isRestored ? 0 : streamEndOffset - endOffset;
+    private static long getStreamEndOffset(LiveStream live, boolean isComplete) {
+        return isComplete || !live.scanner.isTruncated() ? live.scanner.getOffset() : live.scanner.getBoundary();
     }
 
     private void startSegment(LiveStream live, SpoolPosition start, long streamStartOffset) {
         if (live.segment.record.getIsRemainder()) {
             return;
         }
-        spool.endSegment(live.segment, start.getOffset());
-        live.segment = addSegment(start, streamStartOffset);
+        live.segment =
+                spool.replaceLiveSegment(live.segment, start.getOffset(), createRecord(start, streamStartOffset));
         live.lastEntryPoint = start;
         live.lastTargetOffset = start.getOffset();
     }
 
-    private Segment addSegment(SpoolPosition start, long streamStartOffset) {
-        return spool.addSegment(SegmentRecord.newBuilder()
+    private SegmentRecord.Builder createRecord(SpoolPosition start, long streamStartOffset) {
+        return SegmentRecord.newBuilder()
                 .setPeriodMillis(getCurrentPeriod())
                 .setStart(start)
                 .setStreamStartOffset(streamStartOffset)
-                .setIsRemainder(isStopped));
+                .setIsRemainder(isStopped);
     }
 
     /**
@@ -278,8 +283,7 @@ final class StreamSplitter {
 
     /** Returns whether a file can start at any offset. */
     private static boolean isHeaderless(LiveStream live) {
-        return live.scanner.getFormat() == ContainerFormat.UNSTRUCTURED
-                && live.lastEntryPoint.getHeader().isEmpty();
+        return live.scanner.needsNoHeader(live.lastEntryPoint);
     }
 
     private boolean isRollOverDue(LiveStream live) {

@@ -7,65 +7,25 @@ import static io.leasefs.testkit.Clips.MPEG_TS;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.SeededContent;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Splits real clips on a simulated clock. A map stands in for the cluster, and loses no acknowledged byte. */
-class StreamSplitterTest {
-    private static final int CLIP_SECONDS = 8;
-    private static final int STEP_COUNT = 25 * CLIP_SECONDS;
-    private static final SeededContent CONTENT = new SeededContent(1);
-    private static final FileNames NAMES = FileNames.createSeries("/%M%S", Duration.ofSeconds(3));
-
-    private final Map<Long, ByteString> filesById = new LinkedHashMap<>();
-    private final List<String> paths = new ArrayList<>();
-    private FlushSchedule.Settings flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, false);
-    private long nowMillis;
-    private SpoolDirectory spoolDirectory;
-    private Spool spool;
-    private StreamSplitter splitter;
-
-    @TempDir
-    private Path directory;
-
-    @BeforeEach
-    void startRecorder() throws IOException {
-        spoolDirectory = SpoolDirectory.openDirectory(directory.resolve("spool"));
-        spool = new Spool(spoolDirectory, "cluster", NAMES.pattern(), 1 << 20);
-        splitter =
-                new StreamSplitter(spool, NAMES, flushSettings, () -> Instant.ofEpochMilli(nowMillis), () -> nowMillis);
-    }
-
-    @AfterEach
-    void stopRecorder() throws IOException {
-        spoolDirectory.close();
-    }
-
+class StreamSplitterTest extends SimulatedRecorder {
     @Test
     void rollsOverAtFirstKeyFrameOfEachPeriod() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
@@ -268,9 +228,6 @@ class StreamSplitterTest {
             }
             assertThat(spool.getLog().getSyncedOffset()).isEqualTo(second < 8 ? 0 : 9000);
         }
-        assertThat(directory.resolve("spool/data-000000000000009000"))
-                .as("the input after a sync starts a new file")
-                .hasSize(1000);
     }
 
     @Test
@@ -297,80 +254,15 @@ class StreamSplitterTest {
     }
 
     @Test
-    void refusesIndexOfAnotherVersionOrWithDamage() throws IOException {
-        Path indexFile = directory.resolve("spool/index");
-        byte[] index = Files.readAllBytes(indexFile);
-        index[index.length - 1]++;
-        Files.write(indexFile, index);
-        assertThatThrownBy(spoolDirectory::readIndex).hasMessageContaining("CRC32C");
-        index[11] = 2;
-        Files.write(indexFile, index);
-        assertThatThrownBy(spoolDirectory::readIndex).hasMessageContaining("format version 2, expected 1");
-    }
-
-    private void addStep(byte[] clip, int step) throws IOException {
-        int startIndex = (int) ((long) clip.length * step / STEP_COUNT);
-        int endIndex = (int) ((long) clip.length * (step + 1) / STEP_COUNT);
-        nowMillis += 1000 * CLIP_SECONDS / STEP_COUNT;
-        splitter.addBytes(ByteBuffer.wrap(clip, startIndex, endIndex - startIndex));
-    }
-
-    private void restartRecorder() throws Exception {
-        stopRecorder();
-        startRecorder();
-        Segment segment = spool.waitForSegment(Duration.ofMillis(1));
-        if (segment != null && segment.record.getFileId() != 0) {
-            long recoveredOffset = segment.convertToOffset(filesById
-                    .getOrDefault(segment.record.getFileId(), ByteString.EMPTY)
-                    .size());
-            spool.restartSegment(
-                    segment,
-                    recoveredOffset,
-                    SegmentScanner.findEntryPoint(spool.getLog(), segment.record, recoveredOffset));
+    void waitsForUploadIfBacklogAndLargeFragmentFillSpool() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                3,
+                " -an -vf noise=alls=60:allf=t -c:v libx264 -preset ultrafast -g 25 -b:v 4500k -maxrate 4500k -bufsize 500k"
+                        + FRAGMENTED_MP4);
+        for (int step = 0; spool.hasSpace(); step++) {
+            addStep(clip, step);
         }
-    }
 
-    private void finishRecording() throws Exception {
-        splitter.endInput(false);
-        uploadSpool();
-        assertThat(spool.isDrained()).isTrue();
-    }
-
-    private void uploadSpool() throws Exception {
-        for (Segment segment; (segment = spool.waitForSegment(Duration.ofMillis(1))) != null; ) {
-            FlushTarget target = spool.waitForFlushTarget(segment, Duration.ofMillis(1));
-            if (segment.isAcknowledged()) {
-                spool.removeSegment(segment);
-            } else if (target == null) {
-                return;
-            } else {
-                flushFile(segment, target);
-            }
-        }
-    }
-
-    private void flushFile(Segment segment, FlushTarget target) throws IOException {
-        if (segment.record.getFileId() == 0) {
-            spool.changeRecord(segment, record -> record.setFileId(filesById.size() + 1L));
-            spool.saveIndexIfStale();
-            filesById.put(segment.record.getFileId(), segment.record.getStart().getHeader());
-            paths.add(NAMES.formatPath(segment.record.getPeriodMillis(), 0));
-        }
-        ByteBuffer bytes = ByteBuffer.allocate((int) (target.offset() - segment.acknowledgedOffset));
-        spool.getLog().readBytes(segment.acknowledgedOffset, bytes);
-        filesById.merge(segment.record.getFileId(), ByteString.copyFrom(bytes.flip()), ByteString::concat);
-        spool.acknowledgeFlush(segment, target);
-    }
-
-    private List<String> decodeAllFiles() throws Exception {
-        var frames = new ArrayList<String>();
-        for (ByteString file : filesById.values()) {
-            frames.addAll(decodeFrames(file));
-        }
-        return frames;
-    }
-
-    private List<String> decodeFrames(ByteString file) throws Exception {
-        return Clips.decodeFrames("-i " + Files.write(directory.resolve("file"), file.toByteArray()));
+        assertThat(splitter.exceedsSpool()).isFalse();
     }
 }

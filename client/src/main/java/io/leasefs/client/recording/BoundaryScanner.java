@@ -93,6 +93,13 @@ public final class BoundaryScanner {
         parser.resumeAtBoundary(boundary);
     }
 
+    /** Declares that bytes are missing before the next ones, which may therefore start inside a packet or element. */
+    public void skipToNextBoundary() {
+        if (parser instanceof ElementParser elementParser) {
+            elementParser.skipDamage();
+        }
+    }
+
     /**
      * Returns whether {@code bytes} can be the next bytes of the stream, rather than the start of another one. Only a
      * scanner with a listener compares the continuity counters of MPEG-TS.

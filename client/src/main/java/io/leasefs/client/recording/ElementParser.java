@@ -65,6 +65,9 @@ abstract class ElementParser implements ContainerParser {
     /** Returns how many of the last eight bytes begin an element at which parsing can continue, or 0. */
     abstract int matchSignature(long lastBytes);
 
+    /** Forgets the current element, and calls {@link #startSearch}. */
+    abstract void skipDamage();
+
     /** Skips {@code bodyBytes}, except that the first {@code collectedByteCount} go to {@link #endElement}. */
     final void readBody(long bodyBytes, long collectedByteCount) {
         collectedBytes.write(header.array(), 0, header.position());

@@ -113,7 +113,8 @@ final class FragmentedMp4Parser extends ElementParser {
         return (type == MOOF || type == MOOV || type == FTYP) && lastBytes >>> 52 == 0 ? Mp4Box.HEADER_BYTES : 0;
     }
 
-    private void skipDamage() {
+    @Override
+    void skipDamage() {
         startSearch();
         fileStartOffset = isFragmented ? -1 : fileStartOffset;
         isMediaDataExpected = false;

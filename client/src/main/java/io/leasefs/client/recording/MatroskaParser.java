@@ -179,7 +179,8 @@ final class MatroskaParser extends ElementParser {
         };
     }
 
-    private void skipDamage() {
+    @Override
+    void skipDamage() {
         startSearch();
         leaveCluster();
     }

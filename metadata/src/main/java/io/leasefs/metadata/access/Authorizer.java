@@ -11,6 +11,7 @@ import io.leasefs.metadata.namespace.TokenTable;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.UnauthenticatedException;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -53,9 +54,7 @@ final class Authorizer {
 
     static void checkNotSuspended(MetadataState state, TokenEntry token) throws LeaseFsException {
         if (state.getMaintenance().getAreTokensSuspended() && !token.equals(ROOT_TOKEN)) {
-            throw LeaseFsException.create(
-                    ErrorCode.UNAUTHENTICATED,
-                    "after a loss of metadata only the root token is accepted, until `leasefs admin token resume`");
+            throw LeaseFsException.create(ErrorCode.UNAUTHENTICATED, "%s", UnauthenticatedException.SUSPENSION_MESSAGE);
         }
     }
 

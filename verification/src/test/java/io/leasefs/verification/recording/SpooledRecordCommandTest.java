@@ -92,7 +92,7 @@ class SpooledRecordCommandTest {
         assertThat(recorder.waitForExit().assertSuccess().getLines()).endsWith("1000", "500");
         assertThat(listFiles()).extracting(FileStatus::getName).containsExactly("log.bin", "log_001.bin");
         assertRecorded(1500);
-        assertThat(getSpoolBytes()).isZero();
+        assertThat(getSpoolBytes("")).isZero();
     }
 
     @ParameterizedTest
@@ -170,7 +170,7 @@ class SpooledRecordCommandTest {
         try {
             Thread.ofPlatform().start(producer);
             waitUntil("the spool is full", () -> recorder.getErrorText().contains("the spool is full"));
-            assertThat(getSpoolBytes()).isBetween(800_000L, 1_100_000L);
+            assertThat(getSpoolBytes("")).isBetween(800_000L, 1_100_000L);
             assertThat(recorder.getAcknowledgedLengths()).containsExactly(1000L);
         } finally {
             server.resume();
@@ -187,7 +187,7 @@ class SpooledRecordCommandTest {
         server.pause();
         try {
             recorder.writeInput(CONTENT.generateBytes(1000, 300_000));
-            waitUntil("the input is in the spool", () -> getSpoolBytes() > 301_000);
+            waitUntil("the input is in the spool", () -> getSpoolBytes("data-") == 301_000);
             recorder.sendSignal("TERM");
             waitUntil("the signal is reported", () -> recorder.getErrorText().contains("termination signal"));
             recorder.sendSignal("TERM");
@@ -351,13 +351,11 @@ class SpooledRecordCommandTest {
             });
             Thread.ofPlatform().start(producer);
             waitUntil("the disk is full", () -> recorder.getErrorText().contains("the spool is full, or its disk is"));
-            assertThat(getSpoolBytes()).isBetween(5L << 20, 7L << 20);
+            assertThat(getSpoolBytes("")).isBetween(5L << 20, 7L << 20);
 
             assertThatThrownBy(() -> Files.write(spool.resolve("filler"), new byte[70 << 20]))
                     .isInstanceOf(IOException.class);
             server.resume();
-            waitUntil("a write fails", () -> recorder.getErrorText().contains("cannot write to the spool"));
-            Files.delete(spool.resolve("filler"));
             producer.get();
             recorder.waitForExit().assertSuccess();
         } finally {
@@ -370,7 +368,8 @@ class SpooledRecordCommandTest {
     @Test
     void waitsWhileIndexCannotBeWritten() throws Exception {
         RunningCommand recorder = startRecorder(1000, "--spool-size=1MiB");
-        Path obstacle = Files.createDirectory(spool.resolve("index.tmp"));
+        Files.delete(spool.resolve("index.copy"));
+        Path obstacle = Files.createDirectory(spool.resolve("index.copy"));
         recorder.writeInput(CONTENT.generateBytes(1000, 150_000));
         waitUntil("the failure is reported", () -> recorder.getErrorText().contains("cannot write to the spool"));
         Files.delete(obstacle);
@@ -392,6 +391,78 @@ class SpooledRecordCommandTest {
         recorder.writeInput(new byte[1]);
         recorder.waitForExit().assertFailure("lease lost");
         assertRecorded(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"signal", "no input", "no key frame"})
+    void standbyThatCannotRecordFencesNobody(String cause) throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        Path standbySpool = spool.resolve("standby");
+        RunningCommand standby =
+                cluster.commands().startCommand("record", path, "--take-over", "--spool-directory=" + standbySpool);
+        if (cause.equals("no key frame")) {
+            byte[] clip = Clips.encodeClip(1, Clips.H264_AND_AAC + Clips.MPEG_TS);
+            standby.writeInput(
+                    Arrays.copyOfRange(clip, Clips.findVideoFrames(clip).get(2), clip.length));
+        }
+        if (cause.equals("signal")) {
+            // The recorder reads input only once it handles signals. One zero byte is too short for a boundary.
+            standby.writeInput(new byte[1]);
+            waitUntil("the standby reads", () -> Files.exists(standbySpool.resolve("data-" + "0".repeat(18))));
+            standby.sendSignal("TERM");
+        } else {
+            standby.closeInput();
+        }
+        standby.waitForExit().assertSuccess();
+
+        recorder.writeInput(CONTENT.generateBytes(1000, 500));
+        recorder.closeInput();
+        assertThat(recorder.waitForExit().assertSuccess().getLines()).endsWith("1500");
+    }
+
+    @Test
+    void uploadsBacklogOfEveryDefaultSpool() throws Exception {
+        String[] arguments = {"record", directory + "/%s", "--segment-time=1000d", "--take-over"};
+        LocalNode server = cluster.nodes().getChunkServers().getFirst();
+        RunningCommand first = cluster.commands().startCommand(arguments);
+        first.writeInput(CONTENT.generateBytes(0, 1000));
+        first.waitForAcknowledgement(1000);
+        RunningCommand second = cluster.commands().startCommand(arguments);
+        second.writeInput(CONTENT.generateBytes(1000, 1000));
+        second.waitForAcknowledgement(1000);
+        first.waitForExit().assertFailure("was taken over");
+        server.pause();
+        try {
+            second.writeInput(CONTENT.generateBytes(2000, 500));
+            second.sendSignal("TERM");
+            second.waitForExit().assertFailure("keeps 500 unacknowledged bytes");
+        } finally {
+            server.resume();
+        }
+        arguments[3] = "--drain";
+        cluster.commands().runCommand(arguments).assertSuccess();
+
+        assertRecorded(2500);
+    }
+
+    @Test
+    void keepsBacklogAfterStandbyWithoutSpoolHasAppended() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        recorder.sendSignal("STOP");
+        RunningCommand standby = cluster.commands().startCommand("record", path, "--take-over");
+        standby.writeInput(new byte[5000]);
+        standby.waitForAcknowledgement(6000);
+        recorder.writeInput(CONTENT.generateBytes(1000, 500));
+        recorder.sendSignal("CONT");
+        recorder.waitForExit().assertFailure("keeps 500 unacknowledged bytes");
+
+        RunningCommand successor = startCommand("--take-over");
+        successor.writeInput(CONTENT.generateBytes(1500, 100));
+        successor.closeInput();
+        successor.waitForExit().assertSuccess();
+        standby.closeInput();
+        standby.waitForExit();
+        assertThat(readFile(listFiles().getLast())).isEqualTo(CONTENT.generateBytes(1000, 600));
     }
 
     @ParameterizedTest
@@ -433,9 +504,11 @@ class SpooledRecordCommandTest {
         return cluster.client().listDirectory(directory);
     }
 
-    private long getSpoolBytes() throws IOException {
+    private long getSpoolBytes(String namePrefix) throws IOException {
         try (Stream<Path> files = Files.list(spool)) {
-            return files.mapToLong(file -> file.toFile().length()).sum();
+            return files.filter(file -> file.getFileName().toString().startsWith(namePrefix))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
         }
     }
 }
