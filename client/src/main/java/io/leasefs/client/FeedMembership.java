@@ -10,10 +10,10 @@ import java.util.regex.Pattern;
 public final class FeedMembership {
     /**
      * Matches the part of a path that varies within a feed: a date and the time after it, Unix time, or a number before
-     * the extension that is not part of a word.
+     * the extension that is not part of a word. The possessive quantifier needs no stack frame per digit.
      */
     private static final Pattern SEQUENCE_PART = Pattern.compile(
-            "(?<!\\d)20\\d\\d[-_/]?[01]\\d[-_/]?[0-3]\\d([-_/:T]?\\d)*|(?<!\\d)1\\d{9}(?!\\d)|(?<=[-_/])\\d+(?=(\\.\\w+)?$)");
+            "(?<!\\d)20\\d\\d[-_/]?[01]\\d[-_/]?[0-3]\\d(?:[-_/:T]?\\d)*+|(?<!\\d)1\\d{9}(?!\\d)|(?<=[-_/])\\d+(?=(\\.\\w+)?$)");
 
     private final FeedClient feeds;
     private final String feedName;

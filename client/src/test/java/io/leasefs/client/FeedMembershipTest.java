@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,5 +18,11 @@ class FeedMembershipTest {
     })
     void masksOnlyTimeOrSequenceNumber(String path, String expectedName) {
         assertThat(FeedMembership.deriveFeedName(path)).isEqualTo(expectedName);
+    }
+
+    @Test
+    void masksLongNumberAfterDateWithoutStackOverflow() {
+        assertThat(FeedMembership.deriveFeedName("/2027-01-08" + "/1".repeat(100_000) + ".ts"))
+                .isEqualTo("/*.ts");
     }
 }

@@ -25,22 +25,26 @@ import org.jspecify.annotations.Nullable;
 /** Applies the edits of feeds, and keeps each feed in step with the leases of its files. See {@code feed.proto}. */
 final class FeedEditor implements StateListener {
     private static final int MAX_RECOVERED_FILE_COUNT = 8;
-    private static final int MAX_SAMPLE_BYTES = 2048;
+    private static final int MAX_SAMPLE_BYTES = 4096;
     private static final long NO_RECORDER_ID = 0;
 
     private final FeedTable feeds;
     private final Namespace namespace;
     private final FileEditor fileEditor;
+    private final IdAllocator idAllocator;
+    private final FeedSources sources;
     private Edit currentEdit = Edit.getDefaultInstance();
     private long timeMillis;
 
     /** A listener cannot remove a file in the middle of an edit. */
     private long emptyFileId;
 
-    FeedEditor(FeedTable feeds, Namespace namespace, FileEditor fileEditor) {
+    FeedEditor(FeedTable feeds, Namespace namespace, FileEditor fileEditor, IdAllocator idAllocator) {
         this.feeds = feeds;
         this.namespace = namespace;
         this.fileEditor = fileEditor;
+        this.idAllocator = idAllocator;
+        this.sources = new FeedSources(feeds, namespace);
     }
 
     void startEdit(Edit edit, long editTimeMillis) {
@@ -65,7 +69,7 @@ final class FeedEditor implements StateListener {
         switch (edit.getOperationCase()) {
             case CLAIM -> claimFeed(name, edit.getClaim());
             case JOIN_FILE_ID -> joinFeed(name, sessionId, edit.getJoinFileId());
-            case INTERRUPTED_FILE_ID -> markInterrupted(name, edit.getInterruptedFileId());
+            case INTERRUPTED_FILE_ID -> markInterrupted(name, sessionId, edit.getInterruptedFileId());
             case DISMISS -> {
                 return FeedResult.newBuilder()
                         .setDismissedCount(dismissFeeds(FilePath.parse(name)))
@@ -113,18 +117,37 @@ final class FeedEditor implements StateListener {
         }
         FeedRecord.Builder changedFeed = feed.toBuilder();
         boolean isMember = feed.getOpenFileIdsList().contains(before.id());
+        FeedRecord ownFeed = null;
         if (isMember && (after == null || !after.isOpen())) {
             endFile(changedFeed, before, after);
+            ownFeed = after == null ? null : separateIfAbnormal(changedFeed, after);
         }
         boolean isLeaseTaken = isMember && !before.isRecovering() && (after == null || after.isRecovering());
         boolean isReopened = !before.isOpen() && after != null && after.isOpen() && feed.getHasEndedAbnormally();
         if ((isReopened && feed.getOpenFileIdsCount() == 0) || (isLeaseTaken && !isLossOfWriter(before))) {
-            changedFeed.setRecorderId(NO_RECORDER_ID);
+            recordOwnerChange(changedFeed).setRecorderId(NO_RECORDER_ID);
         }
         if (isReopened && currentEdit.getClientEdit().hasResumeUpload()) {
             changedFeed.addOpenFileIds(before.id());
         }
-        feeds.putFeed(changedFeed.build());
+        putFeeds(changedFeed, ownFeed);
+    }
+
+    private @Nullable FeedRecord separateIfAbnormal(FeedRecord.Builder feed, FileInode file) {
+        return isVersion5() && feed.getHasEndedAbnormally() && !feed.getDeletesEmptyFiles()
+                ? sources.separateEndedFile(feed, file, timeMillis)
+                : null;
+    }
+
+    private void putFeeds(FeedRecord.Builder feed, @Nullable FeedRecord ownFeed) {
+        feeds.putFeed(feed.build());
+        if (ownFeed != null) {
+            feeds.putFeed(ownFeed);
+        }
+    }
+
+    private boolean isVersion5() {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5;
     }
 
     /** Returns whether the current edit ends a lease because its writer is gone, rather than to stop the writer. */
@@ -157,8 +180,17 @@ final class FeedEditor implements StateListener {
             feed.setHasEndedAbnormally(feed.getHasEndedAbnormally() || isAbnormal);
             return;
         }
+        if (isVersion5() && !isAbnormal && !feed.getDeletesEmptyFiles()) {
+            feed.setIsSeries(feed.getIsSeries() || FeedSources.isRollOver(feed, before.id(), timeMillis));
+        }
         feed.setLastFileId(before.id()).setHasEndedAbnormally(isAbnormal).setChangeTimeMillis(timeMillis);
-        if (before.isRecovering() && length > 0 && feed.getDeletesEmptyFiles()) {
+        // A second recovery of a file includes the bytes that another writer has appended.
+        boolean isListed =
+                isVersion5() && feed.getRecoveredFilesList().stream().anyMatch(file -> file.getFileId() == before.id());
+        if (before.isRecovering() && length > 0 && feed.getDeletesEmptyFiles() && !isListed) {
+            if (isVersion5()) {
+                feed.setRetentionEndMillis(timeMillis + FeedTable.STOPPED_FEED_LIFETIME_MILLIS);
+            }
             feed.addRecoveredFiles(
                     RecoveredFile.newBuilder().setFileId(before.id()).setLength(length));
             if (feed.getRecoveredFilesCount() > MAX_RECOVERED_FILE_COUNT) {
@@ -171,7 +203,7 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() == ClaimFeed.Mode.INSPECT) {
             return;
         }
-        boolean supportsHandover = namespace.getLogFormatVersion() >= LogFormat.VERSION_5;
+        boolean supportsHandover = isVersion5();
         if (claim.getRecorderId() == NO_RECORDER_ID
                 || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED
                 || (claim.getMode() == ClaimFeed.Mode.HAND_OVER && !supportsHandover)) {
@@ -184,7 +216,7 @@ final class FeedEditor implements StateListener {
         if (feeds.findFeed(name) == null) {
             feeds.reserveCapacity(name, timeMillis);
         } else if (getFeed(name).getRecorderId() != claim.getRecorderId()) {
-            if (claim.getMode() == ClaimFeed.Mode.RESUME) {
+            if (claim.getMode() == ClaimFeed.Mode.RESUME && !isOwnerUnknown(getFeed(name))) {
                 throw createFeedLost(name);
             }
             if (claim.getMode() == ClaimFeed.Mode.START && hasWriter(getFeed(name))) {
@@ -204,10 +236,20 @@ final class FeedEditor implements StateListener {
                 feed.getHandoverBuilder().setPredecessorId(feed.getRecorderId());
             }
         }
-        feeds.putFeed(feed.setRecorderId(claim.getRecorderId())
+        feeds.putFeed(recordOwnerChange(feed)
+                .setRecorderId(claim.getRecorderId())
                 .setIsSeries(claim.getIsSeries())
                 .setDeletesEmptyFiles(true)
                 .build());
+    }
+
+    /** After a restore, the feed belongs to the first recorder that claims it. */
+    private boolean isOwnerUnknown(FeedRecord feed) {
+        return isVersion5() && feed.getOwnerGeneration() < idAllocator.getGeneration() && !hasWriter(feed);
+    }
+
+    private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
+        return isVersion5() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
     }
 
     private void addKeyFrameSample(FeedRecord feed, ClaimFeed claim) throws LeaseFsException {
@@ -233,7 +275,7 @@ final class FeedEditor implements StateListener {
         feeds.putFeed(feed.toBuilder().setHandover(handover).build());
     }
 
-    private void joinFeed(String name, long sessionId, long fileId) throws LeaseFsException {
+    private void joinFeed(String requestedName, long sessionId, long fileId) throws LeaseFsException {
         FileInode file = namespace.findLiveFile(fileId);
         if (file == null || file.lease() == null || file.lease().sessionId() != sessionId) {
             throw LeaseFsException.create(LEASE_LOST, "this session holds no lease of file %d", fileId);
@@ -242,6 +284,7 @@ final class FeedEditor implements StateListener {
         if (previousFeed != null && previousFeed.getOpenFileIdsList().contains(fileId)) {
             return;
         }
+        String name = isVersion5() ? sources.selectFeedName(getFeed(requestedName), file) : requestedName;
         if (getFeed(name).getRecorderId() != NO_RECORDER_ID && hasWriter(getFeed(name))) {
             throw createFeedHeld(name);
         }
@@ -256,9 +299,16 @@ final class FeedEditor implements StateListener {
                     .build());
         }
         FeedRecord feed = getFeed(name);
-        boolean isSuccessor = feed.getOpenFileIdsCount() > 0
-                || (feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally());
-        feeds.putFeed(feed.toBuilder()
+        boolean followsNormalEnd =
+                feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally();
+        // From version 5 on, an overlap counts as a roll-over only if the earlier file then ends.
+        boolean isSuccessor = isVersion5()
+                ? followsNormalEnd
+                        && feed.getOpenFileIdsCount() == 0
+                        && timeMillis - feed.getChangeTimeMillis() <= FeedTable.MAX_SERIES_GAP_MILLIS
+                : followsNormalEnd || feed.getOpenFileIdsCount() > 0;
+        feeds.putFeed(recordOwnerChange(feed.toBuilder())
+                .setHasSeveralSources(feed.getHasSeveralSources() && !isSuccessor)
                 .addOpenFileIds(fileId)
                 .setIsSeries(feed.getIsSeries() || isSuccessor)
                 .setChangeTimeMillis(timeMillis)
@@ -269,30 +319,52 @@ final class FeedEditor implements StateListener {
                 .build());
     }
 
-    private void markInterrupted(String name, long fileId) {
+    private void markInterrupted(String name, long sessionId, long fileId) {
         FeedRecord feed = feeds.findFeed(fileId);
-        if (feed != null && feed.getName().equals(name)) {
-            feeds.putFeed(feed.toBuilder()
+        FileInode file = namespace.findLiveFile(fileId);
+        // The writer does not know that its file has a feed of its own.
+        boolean isWriter = isVersion5()
+                && file != null
+                && file.lease() != null
+                && file.lease().sessionId() == sessionId;
+        if (feed != null && (feed.getName().equals(name) || isWriter)) {
+            FeedRecord.Builder changedFeed = feed.toBuilder()
                     .setInterruptedFileId(fileId)
-                    .setHasEndedAbnormally(feed.getHasEndedAbnormally() || feed.getLastFileId() == fileId)
-                    .build());
+                    .setHasEndedAbnormally(feed.getHasEndedAbnormally() || feed.getLastFileId() == fileId);
+            putFeeds(
+                    changedFeed,
+                    file == null || feed.getLastFileId() != fileId ? null : separateIfAbnormal(changedFeed, file));
         }
     }
 
     private int dismissFeeds(FilePath path) throws LeaseFsException {
         FeedRecord feedOfFile = findFeedOfFile(path);
         if (feedOfFile != null && FeedTable.hasStopped(feedOfFile)) {
-            feeds.removeFeed(feedOfFile.getName());
+            dismissFeed(feedOfFile);
             return 1;
         }
         int dismissedCount = 0;
         for (FeedRecord feed : feeds.listFeedsWithPrefix(path.toString())) {
             if (FeedTable.hasStopped(feed) && FilePath.parse(feed.getName()).startsWith(path)) {
-                feeds.removeFeed(feed.getName());
+                dismissFeed(feed);
                 dismissedCount++;
             }
         }
         return dismissedCount;
+    }
+
+    /** Keeps the recovered lengths, without which a recorder that returns would repeat its input. */
+    private void dismissFeed(FeedRecord feed) {
+        if (isVersion5() && feed.getRecoveredFilesCount() > 0) {
+            feeds.putFeed(feed.toBuilder()
+                    .clearHasEndedAbnormally()
+                    .clearIsSeries()
+                    .clearLastFileId()
+                    .setRetentionEndMillis(timeMillis + FeedTable.STOPPED_FEED_LIFETIME_MILLIS)
+                    .build());
+        } else {
+            feeds.removeFeed(feed.getName());
+        }
     }
 
     private @Nullable FeedRecord findFeedOfFile(FilePath path) {

@@ -24,7 +24,7 @@ public final class FeedTable {
     /** If a feed's next file starts within this time after a normal end, the feed counts as a series of files. */
     static final long MAX_SERIES_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
 
-    private static final long STOPPED_FEED_LIFETIME_MILLIS = Duration.ofDays(30).toMillis();
+    static final long STOPPED_FEED_LIFETIME_MILLIS = Duration.ofDays(30).toMillis();
 
     private final NavigableMap<String, FeedRecord> feedsByName = new TreeMap<>();
     private final Long2ObjectOpenHashMap<String> namesByFileId = new Long2ObjectOpenHashMap<>();
@@ -96,6 +96,8 @@ public final class FeedTable {
     }
 
     private static long getRemovalTime(FeedRecord feed) {
-        return feed.getChangeTimeMillis() + (hasStopped(feed) ? STOPPED_FEED_LIFETIME_MILLIS : MAX_SERIES_GAP_MILLIS);
+        return Math.max(
+                feed.getRetentionEndMillis(),
+                feed.getChangeTimeMillis() + (hasStopped(feed) ? STOPPED_FEED_LIFETIME_MILLIS : MAX_SERIES_GAP_MILLIS));
     }
 }

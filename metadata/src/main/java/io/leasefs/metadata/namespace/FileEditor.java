@@ -88,6 +88,10 @@ public final class FileEditor {
 
     LeaseGrant appendFile(long sessionId, FilePath path) throws LeaseFsException {
         FileInode file = namespace.resolveFile(path);
+        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_5) {
+            // A caller that gets LEASE_HELD may fence the writer, which is in vain under a hold.
+            namespace.getHolds().checkNotHeld(file);
+        }
         if (file.isOpen()) {
             throw LeaseFsException.create(
                     LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");

@@ -15,9 +15,14 @@ import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveredFile;
+import io.leasefs.protocol.wire.SetHold;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedEditorTest {
@@ -115,6 +120,97 @@ class FeedEditorTest {
         assertThat(driver.getState().getFeeds().getFeeds()).hasSize(1);
         applyFeedEdit(FeedEdit.newBuilder().setName("/gate").setDismiss(true));
         assertThat(driver.getState().getFeeds().getFeeds()).isEmpty();
+    }
+
+    @Test
+    void dismissalKeepsRecoveredLength() throws IOException {
+        claimFeed(Mode.START, PRIMARY_ID);
+        createFile("/gate/10");
+        expireSession();
+        finishRecovery("/gate/10", 100);
+        applyFeedEdit(FeedEdit.newBuilder().setName("/gate").setDismiss(true));
+        driver.reloadState();
+        driver.getState()
+                .getFeeds()
+                .reserveCapacity("/other", Duration.ofDays(1).toMillis());
+
+        assertThat(FeedTable.hasStopped(getFeed())).isFalse();
+        assertThat(claimFeed(Mode.START, PRIMARY_ID).getEditResult().getFeed().getRecoveredFilesList())
+                .extracting(RecoveredFile::getLength)
+                .containsExactly(100L);
+    }
+
+    @Test
+    void firstRecorderThatResumesAfterRestoreOwnsFeed() throws IOException {
+        claimFeed(Mode.START, PRIMARY_ID);
+        createFile("/gate/10");
+        driver.applyEdit(Edit.newBuilder().setRaiseGeneration(7));
+        driver.openSession();
+
+        assertThat(claimFeed(Mode.RESUME, STANDBY_ID).hasFailure()).isFalse();
+        driver.reloadState();
+        assertThat(claimFeed(Mode.RESUME, PRIMARY_ID).getFailure().getCode()).isEqualTo(ErrorCode.LEASE_LOST);
+    }
+
+    @Test
+    void appendToOpenFileReportsHoldBeforeLease() throws IOException {
+        driver.createFile("/gate/10", 0);
+        driver.applyRequest(EditRequest.newBuilder()
+                .setSetHold(
+                        SetHold.newBuilder().setPath("/gate").setIsHeld(true).setReason("case")));
+
+        assertThat(driver.applyRequest(EditRequest.newBuilder().setAppendPath("/gate/10"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/lot/camera-*.ts, /lot/camera-%d.ts, 3", "/lot/*.ts, /lot/2027-01-08/%d.ts, 3", "/*.ts, /%d.ts, 70"})
+    void numberedCamerasDoNotHideEachOther(String name, String pathFormat, int cameraCount) throws IOException {
+        var leases = new ArrayList<FileLease>();
+        for (int number = 1; number <= cameraCount; number++) {
+            leases.add(joinFile(name, pathFormat.formatted(number)));
+        }
+        for (int number : List.of(1, cameraCount)) {
+            driver.applyRequest(EditRequest.newBuilder().setRecoverPath(pathFormat.formatted(number)));
+            finishRecovery(pathFormat.formatted(number), 100);
+        }
+        driver.reloadState();
+        for (FileLease lease : leases.subList(1, cameraCount - 1)) {
+            driver.closeFile(lease, 0);
+        }
+        assertThat(listStoppedFeeds()).containsExactly(pathFormat.formatted(1), pathFormat.formatted(cameraCount));
+
+        applyFeedEdit(FeedEdit.newBuilder().setName(pathFormat.formatted(1)).setDismiss(true));
+        assertThat(listStoppedFeeds()).containsExactly(pathFormat.formatted(cameraCount));
+    }
+
+    @Test
+    void overlappingPartsFormOneSeries() throws IOException {
+        FileLease first = joinFile("/part-*.ts", "/part-1.ts");
+        joinFile("/part-*.ts", "/part-2.ts");
+        driver.closeFile(first, 0);
+        FileLease third = joinFile("/part-*.ts", "/part-3.ts");
+        driver.applyRequest(EditRequest.newBuilder().setRecoverPath("/part-2.ts"));
+        finishRecovery("/part-2.ts", 100);
+        assertThat(listStoppedFeeds()).isEmpty();
+
+        driver.closeFile(third, 0);
+        assertThat(listStoppedFeeds()).containsExactly("/part-*.ts");
+    }
+
+    private List<String> listStoppedFeeds() {
+        return driver.getState().getFeeds().getFeeds().stream()
+                .filter(FeedTable::hasStopped)
+                .map(FeedRecord::getName)
+                .toList();
+    }
+
+    private FileLease joinFile(String name, String path) throws IOException {
+        FileLease lease = driver.createFile(path, 1);
+        applyFeedEdit(FeedEdit.newBuilder().setName(name).setJoinFileId(lease.getFileId()));
+        return lease;
     }
 
     private long closeJoinedFile(String path) throws IOException {
