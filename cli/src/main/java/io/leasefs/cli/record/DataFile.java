@@ -71,8 +71,7 @@ final class DataFile {
             directory.truncateFile(dataName, length);
             throw error;
         }
-        checksumBytes += entryBytes;
-        length += block.remaining();
+        recordAppend(block.remaining(), entryBytes);
     }
 
     /** Appends as much of {@code block} as {@code writer} does. It leaves the file as it was if that is nothing. */
@@ -84,8 +83,7 @@ final class DataFile {
                 entryBytes = writeChecksums(block.slice(block.position(), byteCount));
             }
         } finally {
-            checksumBytes += entryBytes;
-            length += byteCount;
+            recordAppend(byteCount, entryBytes);
         }
     }
 
@@ -141,6 +139,11 @@ final class DataFile {
     void deleteFiles() throws IOException {
         directory.deleteFile(dataName);
         directory.deleteFile(checksumName);
+    }
+
+    private synchronized void recordAppend(int byteCount, int entryBytes) {
+        checksumBytes += entryBytes;
+        length += byteCount;
     }
 
     /** Writes the entries of the next block after those of the appended ones, and returns their byte count. */

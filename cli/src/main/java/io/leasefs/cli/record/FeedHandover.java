@@ -1,9 +1,7 @@
 package io.leasefs.cli.record;
 
 import static io.leasefs.cli.record.FileOpener.waitForResult;
-import static io.leasefs.cli.record.FrameGroup.SAMPLE_BYTES;
 
-import com.google.protobuf.ByteString;
 import io.leasefs.client.FeedClient;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.FeedResult;
@@ -20,8 +18,8 @@ import java.util.stream.IntStream;
  * the feed. If the predecessor's files reach into the successor's input, the successor starts where they end. Otherwise
  * the predecessor's spool is later uploaded up to the successor's start.
  *
- * <p>Invariant: a recorder discards a group only if the other one's files have that key frame, and directly after it the
- * same next one. The other recorder's input may have a gap anywhere.
+ * <p>Invariant: a recorder discards a group only if the other one's files have that key frame, frames of the same sizes
+ * after it, and then the same next key frame. The other recorder's input may have a gap anywhere.
  */
 final class FeedHandover {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -42,7 +40,7 @@ final class FeedHandover {
     private final FeedClient feeds;
 
     /** Of the last groups whose key frames are in this recorder's files. */
-    private final ArrayDeque<ByteString> recentSamples = new ArrayDeque<>();
+    private final ArrayDeque<GroupSample> recentSamples = new ArrayDeque<>();
 
     private long lastSampledOffset = -1;
     private boolean isPublishingStart;
@@ -104,13 +102,15 @@ final class FeedHandover {
         }
         FrameGroup firstGroup = groups.getFirst();
         while (mayPredecessorBeAlive && waitForNextPoll(deadlineNanos)) {
-            List<ByteString> samples = splitSamples(inspectFeed().getHandover().getPredecessorEnd());
+            List<GroupSample> samples =
+                    GroupSample.decodeSamples(inspectFeed().getHandover().getPredecessorEnd());
             groups = samples.isEmpty() ? List.of() : listNewGroups();
             int index = samples.isEmpty() ? -1 : findIndex(groups, samples.getLast());
             if (index >= 0) {
                 int sampleIndex = samples.size() - 1 - index;
                 if (sampleIndex >= 0
-                        && isMatch(groups.subList(0, index + 1), samples.subList(sampleIndex, samples.size()))) {
+                        && isMatch(groups.subList(0, index + 1), samples.subList(sampleIndex, samples.size()))
+                        && areCovered(groups.subList(0, index), samples.subList(sampleIndex, samples.size()))) {
                     firstGroup = groups.get(index);
                 }
                 break;
@@ -130,7 +130,8 @@ final class FeedHandover {
         FeedResult feed;
         do {
             feed = inspectFeed();
-            List<ByteString> samples = splitSamples(feed.getHandover().getSuccessorStart());
+            List<GroupSample> samples =
+                    GroupSample.decodeSamples(feed.getHandover().getSuccessorStart());
             if (groups.isEmpty() || !isPredecessor(feed)) {
                 return;
             }
@@ -142,6 +143,9 @@ final class FeedHandover {
                 }
                 // One more key frame proves that the successor has the end of the last group.
                 if (samples.size() > overlap.size()) {
+                    if (!areCovered(overlap, samples)) {
+                        return;
+                    }
                     System.err.printf(
                             "leasefs: skipped the last %d bytes of the spool, whose frames the standby has stored%n",
                             spool.discardRestoredInputFrom(
@@ -153,15 +157,20 @@ final class FeedHandover {
     }
 
     private void addSample(FrameGroup group) throws IOException {
-        if (group.keyFrameOffset() <= lastSampledOffset) {
+        if (group.keyFrameOffset() < lastSampledOffset) {
             return;
         }
+        if (group.keyFrameOffset() == lastSampledOffset) {
+            // The last flush was inside this group.
+            recentSamples.removeLast();
+        }
         lastSampledOffset = group.keyFrameOffset();
-        if (recentSamples.size() == MAX_SAMPLE_COUNT) {
+        recentSamples.add(new GroupSample(group.takeSample(log), group.frameSizes()));
+        while (recentSamples.size() > MAX_SAMPLE_COUNT
+                || GroupSample.encodeSamples(recentSamples).size() > GroupSample.MAX_LIST_BYTES) {
             recentSamples.remove();
             isPublishingStart = false;
         }
-        recentSamples.add(group.takeSample(log));
         if (isPublishingStart) {
             // A flush must not wait for the leader. If this fails, the predecessor's drain repeats frames.
             var _ = publishSamples();
@@ -169,24 +178,27 @@ final class FeedHandover {
     }
 
     /** Returns -1 unless {@code sample} identifies one group. */
-    private int findIndex(List<FrameGroup> groups, ByteString sample) throws IOException {
-        return FrameGroup.findGroup(log, groups, sample).map(groups::indexOf).orElse(-1);
+    private int findIndex(List<FrameGroup> groups, GroupSample sample) throws IOException {
+        return FrameGroup.findGroup(log, groups, sample.pieces())
+                .map(groups::indexOf)
+                .orElse(-1);
     }
 
     /** Compares the two lists up to the end of the shorter one. */
-    private boolean isMatch(List<FrameGroup> groups, List<ByteString> samples) throws IOException {
+    private boolean isMatch(List<FrameGroup> groups, List<GroupSample> samples) throws IOException {
         for (int index = 0; index < Math.min(groups.size(), samples.size()); index++) {
-            if (!groups.get(index).containsSample(log, samples.get(index), index == groups.size() - 1)) {
+            if (!groups.get(index).containsSample(log, samples.get(index).pieces(), index == groups.size() - 1)) {
                 return false;
             }
         }
         return true;
     }
 
-    private static List<ByteString> splitSamples(ByteString bytes) {
-        return IntStream.range(0, bytes.size() / SAMPLE_BYTES)
-                .mapToObj(index -> bytes.substring(index * SAMPLE_BYTES, (index + 1) * SAMPLE_BYTES))
-                .toList();
+    /** Returns whether the samples, which start at the first of {@code groups}, list all frames of each group. */
+    private static boolean areCovered(List<FrameGroup> groups, List<GroupSample> samples) {
+        return IntStream.range(0, groups.size())
+                .allMatch(index ->
+                        groups.get(index).isCoveredBy(samples.get(index).frameSizes()));
     }
 
     private List<FrameGroup> listNewGroups() throws IOException {
@@ -211,7 +223,7 @@ final class FeedHandover {
                 ClaimFeed.newBuilder()
                         .setMode(ClaimFeed.Mode.HAND_OVER)
                         .setRecorderId(spool.getRecorderId())
-                        .setKeyFrameSample(ByteString.copyFrom(recentSamples))
+                        .setKeyFrameSample(GroupSample.encodeSamples(recentSamples))
                         .build());
     }
 

@@ -66,12 +66,21 @@ final class FlushSchedule {
     /** Returns whether a flush that is due may be at the last boundary instead of the last entry point. */
     boolean mayFlushAtBoundary(ContainerFormat format, long nowMillis) {
         return settings.mayFlushBetweenKeyFrames()
-                || nowMillis - lastEntryPointMillis >= MAX_KEY_FRAME_WAIT_MILLIS
+                || isKeyFrameOverdue(nowMillis)
                 || !isKeyFrameAwaited(format, nowMillis);
     }
 
+    boolean isKeyFrameOverdue(long nowMillis) {
+        return nowMillis - lastEntryPointMillis >= MAX_KEY_FRAME_WAIT_MILLIS;
+    }
+
+    /** A stop relies on no prediction, because it can wait for the key frame itself. */
+    boolean mayKeyFrameFollow(ContainerFormat format, long nowMillis) {
+        return format != ContainerFormat.UNSTRUCTURED && !isInputIdle(nowMillis);
+    }
+
     /** Returns false if the last boundary will be an entry point, or if no input arrives. */
-    boolean isKeyFrameAwaited(ContainerFormat format, long nowMillis) {
+    private boolean isKeyFrameAwaited(ContainerFormat format, long nowMillis) {
         return !isInputIdle(nowMillis)
                 && switch (format) {
                     case UNSTRUCTURED -> false;

@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The spooled input from one key frame to the next.
@@ -22,8 +25,9 @@ import java.util.Optional;
  * group contains too. That needs no knowledge of the container or codec.
  *
  * @param start where a file can start whose first key frame is this group's
+ * @param frameSizes the low two bytes of the size of each video frame. They prove that the other recorder has the frames.
  */
-record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset) {
+record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset, ByteString frameSizes) {
     static final int SAMPLED_BYTES = 16 << 10;
 
     /** In fewer bytes, the headers that all groups share could make up most of a sample. */
@@ -43,6 +47,8 @@ record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset) {
             SegmentRecord record = segment.record;
             long endOffset = Math.min(maxOffset, record.hasEndOffset() ? record.getEndOffset() : log.getEndOffset());
             var scanner = new SegmentScanner(record);
+            var sizesByOffset = new TreeMap<Long, Long>();
+            scanner.collectFrameSizes(sizesByOffset);
             var entryPoints = new ArrayList<EntryPoint>();
             while (scanner.getOffset() < endOffset && scanner.scanStoredBytes(log)) {
                 entryPoints.addAll(scanner.drainEntryPoints());
@@ -50,13 +56,15 @@ record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset) {
             SpoolPosition start = record.getCheckpoint();
             long keyFrameOffset = start.getHeader().isEmpty() ? scanner.getFirstKeyFrameOffset() : start.getOffset();
             for (EntryPoint entryPoint : entryPoints) {
-                if (entryPoint.offset() < endOffset && !entryPoint.isStreamStart()) {
-                    addGroup(groups, new FrameGroup(start, keyFrameOffset, entryPoint.offset()));
+                if (entryPoint.offset() < endOffset
+                        && !entryPoint.isStreamStart()
+                        && entryPoint.previousEndOffset() == entryPoint.offset()) {
+                    addGroup(groups, start, keyFrameOffset, entryPoint.offset(), sizesByOffset);
                     start = SegmentScanner.convertToPosition(entryPoint);
                     keyFrameOffset = entryPoint.offset();
                 }
             }
-            addGroup(groups, new FrameGroup(start, keyFrameOffset, endOffset));
+            addGroup(groups, start, keyFrameOffset, endOffset, sizesByOffset);
         }
         return groups;
     }
@@ -89,6 +97,11 @@ record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset) {
         return ByteString.copyFrom(Arrays.copyOf(sample.toByteArray(), SAMPLE_BYTES));
     }
 
+    /** Returns whether a group with the same key frame and {@code otherFrameSizes} has every frame of this one. */
+    boolean isCoveredBy(ByteString otherFrameSizes) {
+        return !frameSizes.isEmpty() && otherFrameSizes.startsWith(frameSizes);
+    }
+
     /** @param mayBeCut whether the input ends inside this group, which may therefore lack the later pieces */
     boolean containsSample(SpoolLog log, ByteString sample, boolean mayBeCut) throws IOException {
         byte[] bytes = readFirstBytes(log, SEARCHED_BYTES).array();
@@ -111,9 +124,18 @@ record FrameGroup(SpoolPosition start, long keyFrameOffset, long endOffset) {
         return bytes.flip();
     }
 
-    private static void addGroup(List<FrameGroup> groups, FrameGroup group) {
-        if (group.keyFrameOffset >= group.start.getOffset() && group.keyFrameOffset < group.endOffset) {
-            groups.add(group);
+    private static void addGroup(
+            List<FrameGroup> groups,
+            SpoolPosition start,
+            long keyFrameOffset,
+            long endOffset,
+            NavigableMap<Long, Long> sizesByOffset) {
+        if (keyFrameOffset >= start.getOffset() && keyFrameOffset < endOffset) {
+            Collection<Long> sizes =
+                    sizesByOffset.subMap(keyFrameOffset, endOffset).values();
+            ByteBuffer frameSizes = ByteBuffer.allocate(sizes.size() * Short.BYTES);
+            sizes.forEach(size -> frameSizes.putShort(size.shortValue()));
+            groups.add(new FrameGroup(start, keyFrameOffset, endOffset, ByteString.copyFrom(frameSizes.array())));
         }
     }
 }

@@ -73,7 +73,7 @@ final class IndexFiles {
         writeDurably(INDEX_NAME, bytes);
         isIndexDamaged = false;
         allocatedBytes = Math.max(allocatedBytes, contentBytes);
-        if (allocatedBytes < contentBytes + RESERVE_BYTES / 2) {
+        if (allocatedBytes - contentBytes < RESERVE_BYTES / 2) {
             tryGrowFiles(contentBytes);
         }
     }
@@ -87,7 +87,7 @@ final class IndexFiles {
         try {
             directory.writeFile(COPY_NAME, contentBytes, ByteBuffer.allocate(RESERVE_BYTES));
             directory.writeFile(INDEX_NAME, contentBytes, ByteBuffer.allocate(RESERVE_BYTES));
-            allocatedBytes = contentBytes + RESERVE_BYTES;
+            allocatedBytes = (long) contentBytes + RESERVE_BYTES;
         } catch (IOException _) {
             // The index is stored, and the next write tries again.
         }

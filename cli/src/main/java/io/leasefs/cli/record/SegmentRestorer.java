@@ -56,25 +56,26 @@ final class SegmentRestorer {
             return null;
         }
         var segment = new Segment(part.build());
-        scanEndedSegment(segment, endOffset);
+        var scanner = new SegmentScanner(record);
+        scanEndedSegment(segment, scanner, endOffset);
         segments.add(segment);
         return intactEndOffset < Math.min(endOffset, log.getEndOffset())
-                ? findPartAfterGap(part, intactEndOffset, endOffset)
+                ? findPartAfterGap(part, scanner, intactEndOffset, endOffset)
                 : null;
     }
 
     /** Sets the end and the flush targets of {@code segment}, and the replacements in its input. */
-    private void scanEndedSegment(Segment segment, long endOffset) throws IOException {
-        var scanner = new SegmentScanner(segment.record);
+    private void scanEndedSegment(Segment segment, SegmentScanner scanner, long endOffset) throws IOException {
         SpoolPosition entryPoint = segment.record.getCheckpoint();
         long targetOffset = entryPoint.getOffset();
         // The key frame that ends a segment inside a cluster causes a replacement before it.
         while (scanner.getBoundary() < endOffset && scanner.scanStoredBytes(log)) {
             scanner.applyReplacements(log, endOffset);
             for (EntryPoint candidate : scanner.drainEntryPoints()) {
-                if (candidate.offset() < endOffset && candidate.offset() - targetOffset >= FLUSH_DISTANCE_BYTES) {
+                if (candidate.getFlushOffset() < endOffset
+                        && candidate.offset() - targetOffset >= FLUSH_DISTANCE_BYTES) {
                     entryPoint = SegmentScanner.convertToPosition(candidate);
-                    targetOffset = candidate.offset();
+                    targetOffset = candidate.getFlushOffset();
                     segment.flushTargets.add(new FlushTarget(targetOffset, entryPoint));
                 }
             }
@@ -85,6 +86,9 @@ final class SegmentRestorer {
                 entryPoint = SpoolPosition.newBuilder().setOffset(targetOffset).build();
                 segment.flushTargets.add(new FlushTarget(targetOffset, entryPoint));
             }
+        }
+        if (!segment.record.getEndReplacement().isEmpty()) {
+            log.replaceBytes(segment.record.getEndReplacementOffset(), segment.record.getEndReplacement());
         }
         long survivingEndOffset = scanner.getOffset() >= endOffset
                 ? endOffset
@@ -100,9 +104,9 @@ final class SegmentRestorer {
      * The result keeps the file and the start of {@code record}, so that the recovered length of that file tells how much
      * of it is stored already.
      */
-    private @Nullable SegmentRecord findPartAfterGap(SegmentRecord.Builder record, long gapOffset, long endOffset)
-            throws IOException {
-        SpoolPosition header = SegmentScanner.findEntryPoint(log, record.build(), gapOffset);
+    private @Nullable SegmentRecord findPartAfterGap(
+            SegmentRecord.Builder record, SegmentScanner scanner, long gapOffset, long endOffset) throws IOException {
+        SpoolPosition header = scanner.createPosition(gapOffset, record.getCheckpoint());
         for (long offset = log.getIntactStartOffset(gapOffset); offset < Math.min(endOffset, log.getEndOffset()); ) {
             SpoolPosition start = header.toBuilder().setOffset(offset).build();
             if (!header.getHeader().isEmpty()) {

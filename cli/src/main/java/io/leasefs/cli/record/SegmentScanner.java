@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link BoundaryScanner} that starts at a segment's checkpoint, and reports offsets of the spool. */
 final class SegmentScanner implements SplitListener {
@@ -24,6 +25,7 @@ final class SegmentScanner implements SplitListener {
     private final long streamStartOffset;
     private final List<EntryPoint> entryPoints = new ArrayList<>();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
+    private @Nullable Map<Long, Long> frameSizesByOffset;
     private long offset;
 
     SegmentScanner(SegmentRecord segment) {
@@ -56,6 +58,19 @@ final class SegmentScanner implements SplitListener {
     boolean needsNoHeader(SpoolPosition lastEntryPoint) {
         return getFormat() == ContainerFormat.UNSTRUCTURED
                 && lastEntryPoint.getHeader().isEmpty();
+    }
+
+    /** Returns the position of a file that starts at the boundary {@code startOffset}, which is no entry point. */
+    SpoolPosition createPosition(long startOffset, SpoolPosition lastEntryPoint) {
+        return SpoolPosition.newBuilder()
+                .setOffset(startOffset)
+                .setHeader(scanner.createHeader(lastEntryPoint.getHeader()))
+                .build();
+    }
+
+    /** From now on, adds the size of each frame of the first video stream to {@code sizesByOffset}. */
+    void collectFrameSizes(Map<Long, Long> sizesByOffset) {
+        frameSizesByOffset = sizesByOffset;
     }
 
     /** Declares that the checkpoint is no boundary. */
@@ -139,12 +154,18 @@ final class SegmentScanner implements SplitListener {
 
     @Override
     public void addEntryPoint(EntryPoint entryPoint) {
-        entryPoints.add(new EntryPoint(
-                streamStartOffset + entryPoint.offset(), entryPoint.header(), entryPoint.isStreamStart()));
+        entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
     }
 
     @Override
     public void replaceBytes(long streamOffset, ByteString replacement) {
         replacementsByOffset.put(streamStartOffset + streamOffset, replacement);
+    }
+
+    @Override
+    public void addFrameBytes(long frameOffset, long byteCount) {
+        if (frameSizesByOffset != null) {
+            frameSizesByOffset.merge(streamStartOffset + frameOffset, byteCount, Long::sum);
+        }
     }
 }

@@ -4,6 +4,8 @@ import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolIndex;
 import io.leasefs.cli.wire.SpoolPosition;
+import io.leasefs.client.recording.BoundaryScanner;
+import io.leasefs.client.recording.EntryPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -225,6 +227,26 @@ final class Spool {
         return addSegment(successor);
     }
 
+    /** Like {@link #replaceLiveSegment}, at an entry point that may need a replacement in {@code segment}. */
+    synchronized Segment splitLiveSegment(Segment segment, EntryPoint entryPoint, SegmentRecord.Builder successor) {
+        Segment nextSegment = replaceLiveSegment(segment, entryPoint.previousEndOffset(), successor);
+        EntryPoint.Replacement replacement = entryPoint.previousEndReplacement();
+        if (replacement != null) {
+            SegmentRecord record = segment.record;
+            segment.record = record.toBuilder()
+                    .setEndReplacementOffset(replacement.offset())
+                    .setEndReplacement(replacement.bytes())
+                    .build();
+            // A file may lack frames of its last fragment only if a restart knows the segment that has them.
+            if (trySaveIndex()) {
+                log.replaceBytes(replacement.offset(), replacement.bytes());
+            } else {
+                segment.record = record;
+            }
+        }
+        return nextSegment;
+    }
+
     /** A remainder that no input has continued is dropped. */
     synchronized void endLiveSegment(Segment segment, long endOffset) {
         if (segment.record.getIsRemainder()) {
@@ -393,11 +415,13 @@ final class Spool {
         log.deleteFilesBefore(getFirstNeededOffset());
     }
 
+    /** A new stream is recognized only some bytes after its start, and the checkpoint may have passed that start. */
     private long getFirstNeededOffset() {
         return segments.stream()
-                .mapToLong(segment -> segment.record.getCheckpoint().getOffset())
-                .min()
-                .orElse(log.getEndOffset());
+                        .mapToLong(segment -> segment.record.getCheckpoint().getOffset())
+                        .min()
+                        .orElse(log.getEndOffset())
+                - BoundaryScanner.MAX_STREAM_SIGNATURE_BYTES;
     }
 
     private @Nullable Segment findFirstSegment() {

@@ -1,8 +1,10 @@
 package io.leasefs.cli.record;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
+import io.leasefs.client.recording.ContainerFormat;
 import io.leasefs.client.recording.EntryPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +19,10 @@ final class StreamSplitter {
         final SegmentScanner scanner;
         Segment segment;
         SpoolPosition lastEntryPoint;
+
+        /** The first boundary at or after {@code lastEntryPoint}. */
+        long entryBoundary;
+
         long lastTargetOffset;
 
         /** An earlier process received the stream, and this one's input may be another stream. */
@@ -26,6 +32,7 @@ final class StreamSplitter {
             this.segment = segment;
             scanner = new SegmentScanner(segment.record);
             lastEntryPoint = segment.record.getCheckpoint();
+            entryBoundary = lastEntryPoint.getOffset();
             lastTargetOffset = lastEntryPoint.getOffset();
         }
     }
@@ -36,6 +43,7 @@ final class StreamSplitter {
     private final LongSupplier monotonicMillis;
     private final FlushSchedule schedule;
     private @Nullable LiveStream stream;
+    private @Nullable Segment lastReportedSegment;
     private long stopDeadlineMillis = Long.MAX_VALUE;
     private boolean isStopped;
     private volatile boolean hasNewKeyFrame;
@@ -91,18 +99,19 @@ final class StreamSplitter {
                 && (live == null
                         || live.isRestored
                         || nowMillis >= stopDeadlineMillis
-                        || !schedule.isKeyFrameAwaited(live.scanner.getFormat(), nowMillis))) {
+                        || !schedule.mayKeyFrameFollow(live.scanner.getFormat(), nowMillis))) {
             stopAtBoundary();
         } else if (live != null
                 && !live.segment.record.getIsRemainder()
                 && (schedule.isFlushDue(nowMillis) || spool.isFullWithoutBacklog())) {
             long offset = schedule.mayFlushAtBoundary(live.scanner.getFormat(), nowMillis)
                     ? live.scanner.getBoundary()
-                    : live.lastEntryPoint.getOffset();
+                    : live.entryBoundary;
             if (offset > live.lastTargetOffset) {
                 live.lastTargetOffset = offset;
                 spool.addFlushTarget(live.segment, new FlushTarget(offset, selectCheckpoint(live, offset)));
                 schedule.recordFlush(nowMillis);
+                reportUnsplittableInput(live);
             }
         }
         spool.saveIndexIfStale();
@@ -161,7 +170,7 @@ final class StreamSplitter {
         if (live == null) {
             stream = new LiveStream(spool.addSegment(createRecord(createPosition(offset), offset)));
         } else if (isHeaderless(live) && live.scanner.getBoundary() == offset && isRollOverDue(live)) {
-            startSegment(live, createPosition(offset), live.segment.record.getStreamStartOffset());
+            startSegment(live, new EntryPoint(offset, ByteString.EMPTY, false));
         }
         spool.saveIndexIfStale();
     }
@@ -205,7 +214,8 @@ final class StreamSplitter {
         live.scanner.applyReplacements(spool.getLog(), Long.MAX_VALUE);
         for (EntryPoint entryPoint : live.scanner.drainEntryPoints()) {
             live.lastEntryPoint = SegmentScanner.convertToPosition(entryPoint);
-            schedule.recordEntryPoint(entryPoint.offset(), monotonicMillis.getAsLong());
+            live.entryBoundary = entryPoint.getFlushOffset();
+            schedule.recordEntryPoint(entryPoint.getFlushOffset(), monotonicMillis.getAsLong());
             SegmentRecord record = live.segment.record;
             if (entryPoint.offset() > record.getStart().getOffset()
                     && entryPoint.offset() <= record.getPreviousEndOffset()
@@ -217,10 +227,8 @@ final class StreamSplitter {
                 continue;
             }
             isStopped = stopDeadlineMillis != Long.MAX_VALUE;
-            if (entryPoint.isStreamStart()) {
-                startSegment(live, live.lastEntryPoint, entryPoint.offset());
-            } else if (isStopped || isRollOverDue(live)) {
-                startSegment(live, live.lastEntryPoint, live.segment.record.getStreamStartOffset());
+            if (entryPoint.isStreamStart() || isStopped || isRollOverDue(live)) {
+                startSegment(live, entryPoint);
             }
         }
     }
@@ -251,12 +259,19 @@ final class StreamSplitter {
         return isComplete || !live.scanner.isTruncated() ? live.scanner.getOffset() : live.scanner.getBoundary();
     }
 
-    private void startSegment(LiveStream live, SpoolPosition start, long streamStartOffset) {
+    private void startSegment(LiveStream live, EntryPoint entryPoint) {
         if (live.segment.record.getIsRemainder()) {
             return;
         }
-        live.segment =
-                spool.replaceLiveSegment(live.segment, start.getOffset(), createRecord(start, streamStartOffset));
+        if (entryPoint.previousEndOffset() < entryPoint.offset()) {
+            System.err.printf(
+                    "leasefs: the encoder restarted inside a fragment or cluster; discarded %d bytes after the last container boundary%n",
+                    entryPoint.offset() - entryPoint.previousEndOffset());
+        }
+        SpoolPosition start = SegmentScanner.convertToPosition(entryPoint);
+        long streamStartOffset =
+                entryPoint.isStreamStart() ? entryPoint.offset() : live.segment.record.getStreamStartOffset();
+        live.segment = spool.splitLiveSegment(live.segment, entryPoint, createRecord(start, streamStartOffset));
         live.lastEntryPoint = start;
         live.lastTargetOffset = start.getOffset();
     }
@@ -275,10 +290,29 @@ final class StreamSplitter {
      */
     private SpoolPosition selectCheckpoint(LiveStream live, long flushOffset) {
         if (isHeaderless(live) || flushOffset - live.lastEntryPoint.getOffset() > spool.getCapacityBytes() / 4) {
-            live.lastEntryPoint =
-                    live.lastEntryPoint.toBuilder().setOffset(flushOffset).build();
+            live.lastEntryPoint = live.scanner.createPosition(flushOffset, live.lastEntryPoint);
+            live.entryBoundary = flushOffset;
         }
         return live.lastEntryPoint;
+    }
+
+    private void reportUnsplittableInput(LiveStream live) {
+        if (isHeaderless(live) || live.isRestored || live.segment.equals(lastReportedSegment)) {
+            return;
+        }
+        ContainerFormat format = live.scanner.getFormat();
+        if ((format == ContainerFormat.FRAGMENTED_MP4 || format == ContainerFormat.MATROSKA)
+                && live.scanner
+                        .createPosition(0, live.lastEntryPoint)
+                        .getHeader()
+                        .isEmpty()) {
+            System.err.println(
+                    "leasefs: the input lacks its container header, so its files cannot roll over or be played");
+            lastReportedSegment = live.segment;
+        } else if (isRollOverDue(live) && schedule.isKeyFrameOverdue(monotonicMillis.getAsLong())) {
+            System.err.println("leasefs: the next file is due, but the input has no key frame at which it could start");
+            lastReportedSegment = live.segment;
+        }
     }
 
     /** Returns whether a file can start at any offset. */

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpoolFaultTest extends SimulatedRecorder {
     private static final String ABSOLUTE_MP4 = " -f mp4 -movflags frag_keyframe+empty_moov";
 
-    private enum Fault {
+    enum Fault {
         CRASH,
         FAILED_WRITE
     }

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.testkit.Clips;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,6 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamSplitterTest extends SimulatedRecorder {
+    private static final String UNALIGNED_MP4 = " -f mp4 -movflags empty_moov -frag_duration 700000";
+
     @Test
     void rollsOverAtFirstKeyFrameOfEachPeriod() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
@@ -110,6 +113,99 @@ class StreamSplitterTest extends SimulatedRecorder {
         assertThat(decodeAllFiles())
                 .hasSizeGreaterThanOrEqualTo(STEP_COUNT + 50)
                 .endsWith(clipFrames.toArray(String[]::new));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollsOverAtKeyFramesInsideFragments(boolean isClusterDown) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            if (!isClusterDown) {
+                uploadSpool();
+            } else if (step % 10 == 0) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(filesById).hasSize(3);
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
+    @Test
+    void repeatsLessThanOneFragmentPerCrashIfKeyFramesAreInsideFragments() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == 70 || step == 130) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles())
+                .containsSubsequence(decodeFrames(ByteString.copyFrom(clip)))
+                .hasSizeLessThan(STEP_COUNT + 2 * 18);
+    }
+
+    @Test
+    void keepsHeaderOfStreamWithoutSecondKeyFrame() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g 1000 -b:v 600k" + UNALIGNED_MP4);
+        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
+        restartRecorder();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+        }
+
+        SpoolPosition checkpoint =
+                requireNonNull(spool.findLiveSegment()).record.getCheckpoint();
+        assertThat(checkpoint.getOffset()).isPositive();
+        assertThat(checkpoint.getHeader().toStringUtf8()).contains("moov");
+    }
+
+    /** Groups of one fragment precede the stop, so the next fragment is wrongly predicted to start with a key frame. */
+    @Test
+    void stopInsideLongGroupOfPicturesWaitsForKeyFrame() throws Exception {
+        ByteString clip = ByteString.copyFrom(Clips.encodeClip(
+                CLIP_SECONDS,
+                H264_AND_AAC + " -g 1000 -force_key_frames 0,1,2,3,6" + FRAGMENTED_MP4 + " -frag_duration 1000000"));
+        int offset = 0;
+        for (int fragmentIndex = 1; fragmentIndex < CLIP_SECONDS; fragmentIndex++) {
+            int endOffset = Clips.findFragment(clip.toByteArray(), fragmentIndex);
+            nowMillis += 1000;
+            splitter.addBytes(clip.substring(offset, endOffset).asReadOnlyByteBuffer());
+            offset = endOffset;
+            if (fragmentIndex == 4) {
+                splitter.requestStop();
+                splitter.runTimers();
+            }
+            if (splitter.isStopped()) {
+                finishRecording();
+                restartRecorder();
+            }
+        }
+        splitter.addBytes(clip.substring(offset).asReadOnlyByteBuffer());
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FRAGMENTED_MP4, MATROSKA})
+    void startsNewFileIfEncoderRestartsInsideWrite(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
+        for (int step = 0; step < 60 + STEP_COUNT; step++) {
+            addStep(clip, step < 60 ? step : step - 60);
+            uploadSpool();
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles())
+                .hasSizeGreaterThanOrEqualTo(50 + STEP_COUNT)
+                .endsWith(decodeFrames(ByteString.copyFrom(clip)).toArray(String[]::new));
     }
 
     @ParameterizedTest

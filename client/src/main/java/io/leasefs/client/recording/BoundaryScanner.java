@@ -2,6 +2,8 @@ package io.leasefs.client.recording;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import io.leasefs.client.recording.StreamStartFinder.StreamStart;
 import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class BoundaryScanner {
     /** A boundary is reported at the latest when this many bytes after it have been scanned. */
     public static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
+
+    /** The start of a stream is reported at the latest when this many of its bytes have been scanned. */
+    public static final int MAX_STREAM_SIGNATURE_BYTES = StreamStartFinder.MAX_SIGNATURE_BYTES;
+
+    /** A scanner without a listener, of which a gateway has thousands, searches only this far for the first header. */
+    private static final int MAX_PREFIX_BYTES = 1 << 20;
 
     private static final int SIGNATURE_BYTES = 24;
     private static final Pattern MP4_SIGNATURE = Pattern.compile(
@@ -41,6 +49,7 @@ public final class BoundaryScanner {
 
     private final ByteBuffer signature = ByteBuffer.allocate(SIGNATURE_BYTES);
     private final ScanResults results;
+    private final StreamStartFinder startFinder = new StreamStartFinder();
     private Pattern matroskaSignature = MATROSKA_SIGNATURE;
     private @Nullable ContainerParser parser;
     private long offset;
@@ -63,6 +72,52 @@ public final class BoundaryScanner {
     /** Scans the remaining bytes of {@code bytes}, and does not change its position. */
     public void scanBytes(ByteBuffer bytes) {
         ByteBuffer unscanned = bytes.slice();
+        while (unscanned.hasRemaining()) {
+            ByteBuffer part = unscanned.slice();
+            StreamStart start = mayStreamStart() ? startFinder.findStart(part.duplicate(), offset) : null;
+            if (start == null) {
+                parseBytes(part);
+                return;
+            }
+            int startIndex = (int) Math.max(0, start.offset() - offset);
+            int endIndex = (int) (start.offset() + start.signature().remaining() - offset);
+            parseBytes(part.slice(0, startIndex));
+            if (start.offset() == 0 || !mayStreamStart() || (parser != null && parser.isInsideAttachment())) {
+                parseBytes(part.slice(startIndex, endIndex - startIndex));
+            } else {
+                startStream(start);
+            }
+            unscanned.position(unscanned.position() + endIndex);
+        }
+    }
+
+    /**
+     * Returns the header of a file that starts at the last boundary, although that is no entry point. It needs a listener.
+     *
+     * @param lastHeader that of the last entry point, or an empty one
+     */
+    public ByteString createHeader(ByteString lastHeader) {
+        return parser == null ? lastHeader : parser.createHeader(lastHeader);
+    }
+
+    private boolean mayStreamStart() {
+        return results.hasListener()
+                ? getFormat() != ContainerFormat.MPEG_TS
+                : offset < MAX_PREFIX_BYTES
+                        && !(parser instanceof ElementParser)
+                        && getFormat() == ContainerFormat.UNSTRUCTURED;
+    }
+
+    private void startStream(StreamStart start) {
+        results.addStreamStart(start.offset(), Math.min(start.offset(), isTruncated() ? getBoundary() : offset));
+        offset = start.offset() + start.signature().remaining();
+        parser = start.format() == ContainerFormat.MATROSKA
+                ? new MatroskaParser(results, start.offset())
+                : new FragmentedMp4Parser(results, start.offset());
+        parser.parseBytes(start.signature());
+    }
+
+    private void parseBytes(ByteBuffer unscanned) {
         offset += unscanned.remaining();
         while (parser == null && unscanned.hasRemaining()) {
             signature.put(unscanned.get());
@@ -145,11 +200,11 @@ public final class BoundaryScanner {
     private @Nullable ContainerParser selectParser(String prefix) {
         Matcher mp4 = MP4_SIGNATURE.matcher(prefix);
         if (mp4.matches()) {
-            return new FragmentedMp4Parser(results);
+            return new FragmentedMp4Parser(results, 0);
         }
         Matcher matroska = matroskaSignature.matcher(prefix);
         if (matroska.matches()) {
-            return new MatroskaParser(results);
+            return new MatroskaParser(results, 0);
         }
         Matcher transportStream = TRANSPORT_STREAM_SIGNATURE.matcher(prefix);
         boolean isIncomplete =

@@ -1,5 +1,6 @@
 package io.leasefs.client.recording;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 
 /** Parses one container format into {@link ScanResults}, in bounded memory. No input makes it throw. */
@@ -11,6 +12,14 @@ interface ContainerParser {
     void resumeAtBoundary(long boundary);
 
     ContainerFormat getFormat();
+
+    /** See {@link BoundaryScanner#createHeader}. */
+    ByteString createHeader(ByteString lastHeader);
+
+    /** Returns whether the next bytes belong to a file that the stream carries. */
+    default boolean isInsideAttachment() {
+        return false;
+    }
 
     default boolean isContinuedBy(ByteBuffer bytes) {
         return true;

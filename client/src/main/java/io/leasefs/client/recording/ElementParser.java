@@ -15,6 +15,9 @@ abstract class ElementParser implements ContainerParser {
 
     final ScanResults results;
 
+    /** The stream offset of the first byte that this parser gets. */
+    final long startOffset;
+
     private final ByteBuffer header = ByteBuffer.allocate(MAX_HEADER_BYTES);
     private final ByteString.Output collectedBytes = ByteString.newOutput();
     private long offset;
@@ -24,8 +27,10 @@ abstract class ElementParser implements ContainerParser {
     private boolean isSearching;
     private long lastEightBytes;
 
-    ElementParser(ScanResults results) {
+    ElementParser(ScanResults results, long startOffset) {
         this.results = results;
+        this.startOffset = startOffset;
+        this.offset = startOffset;
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.client.recording.EntryPoint.Replacement;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the ends of the fragments of an ISO base media file: the ends of the top-level boxes with which all samples that
@@ -11,8 +13,8 @@ import java.util.Set;
  */
 final class FragmentedMp4Parser extends ElementParser {
     private static final Set<String> PARSED_TYPES = Set.of("ftyp", "moov", "moof");
-    private static final int FTYP = 0x66747970;
-    private static final int MOOV = 0x6D6F6F76;
+    static final int FTYP = 0x66747970;
+    static final int MOOV = 0x6D6F6F76;
     private static final int MOOF = 0x6D6F6F66;
 
     /**
@@ -43,15 +45,27 @@ final class FragmentedMp4Parser extends ElementParser {
     /** The last box has the size 0, which extends it to the end of the stream. */
     private boolean isLastBox;
 
-    FragmentedMp4Parser(ScanResults results) {
-        super(results);
+    private long movieEndOffset;
+
+    /** Of the last box, if that is a {@code moof} box with a key frame inside its fragment. */
+    private @Nullable Mp4FragmentSplit split;
+
+    private long splitBodyOffset;
+
+    FragmentedMp4Parser(ScanResults results, long startOffset) {
+        super(results, startOffset);
     }
 
     @Override
     public void resumeAtBoundary(long boundary) {
+        // A header that ends with a moof box still expects its mdat box.
         super.resumeAtBoundary(boundary);
-        isMediaDataExpected = false;
         dataEndOffset = 0;
+    }
+
+    @Override
+    public ByteString createHeader(ByteString lastHeader) {
+        return movie.emptyMovie().isEmpty() ? lastHeader : fileType.concat(movie.emptyMovie());
     }
 
     @Override
@@ -90,11 +104,16 @@ final class FragmentedMp4Parser extends ElementParser {
 
     @Override
     void endElement(ByteString element) {
+        Mp4FragmentSplit lastSplit = split;
+        split = null;
         switch (boxType) {
             case "ftyp" -> startFile(element);
             case "moov" -> parseMovie(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
             case "moof" -> parseFragment(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
             case "mdat" -> {
+                if (lastSplit != null && getOffset() >= dataEndOffset) {
+                    addInnerKeyFrame(lastSplit);
+                }
                 if (isMediaDataExpected || !hasFragment) {
                     endFragmentIfComplete();
                 }
@@ -116,6 +135,7 @@ final class FragmentedMp4Parser extends ElementParser {
     @Override
     void skipDamage() {
         startSearch();
+        split = null;
         fileStartOffset = isFragmented ? -1 : fileStartOffset;
         isMediaDataExpected = false;
         dataEndOffset = 0;
@@ -123,9 +143,9 @@ final class FragmentedMp4Parser extends ElementParser {
 
     private void startFile(ByteString fileTypeBox) {
         if (hasMovie || hasFragment) {
-            results.addStreamStart(boxOffset);
+            results.addStreamStart(boxOffset, boxOffset);
         }
-        fileStartOffset = hasMovie || hasFragment ? boxOffset : 0;
+        fileStartOffset = hasMovie || hasFragment ? boxOffset : startOffset;
         fileType = results.hasListener() ? fileTypeBox : ByteString.EMPTY;
         hasFragment = false;
         isMediaDataExpected = false;
@@ -134,6 +154,7 @@ final class FragmentedMp4Parser extends ElementParser {
 
     private void parseMovie(Mp4Box box) {
         hasMovie = true;
+        movieEndOffset = getOffset();
         isFragmented = !box.findBoxes("mvex").isEmpty();
         try {
             movie = isFragmented ? Mp4Movie.parseMovie(box, results.hasListener()) : Mp4Movie.UNKNOWN;
@@ -152,7 +173,8 @@ final class FragmentedMp4Parser extends ElementParser {
         }
         Mp4Fragment fragment;
         try {
-            fragment = new Mp4Fragment(box, fileStartOffset < 0 ? -1 : boxOffset - fileStartOffset, movie);
+            fragment = new Mp4Fragment(
+                    box, fileStartOffset < 0 ? -1 : boxOffset - fileStartOffset, movie, results.hasListener());
         } catch (BufferUnderflowException error) {
             // The next mdat box ends a fragment whose samples are unknown.
             return;
@@ -164,8 +186,14 @@ final class FragmentedMp4Parser extends ElementParser {
         if (isFirstOfFragment
                 && fragment.startsWithKeyFrame()
                 && !movie.emptyMovie().isEmpty()
-                && results.getBoundary() > Math.max(0, fileStartOffset)) {
-            results.addKeyFrame(results.getBoundary(), fileType.concat(movie.emptyMovie()));
+                && results.getBoundary() > movieEndOffset) {
+            results.addKeyFrame(results.getBoundary(), createHeader(ByteString.EMPTY));
+        }
+        fragment.getVideoSamples().forEach(sample -> results.addFrameBytes(boxOffset + sample.offset(), sample.size()));
+        if (isFirstOfFragment
+                && !fragment.startsWithKeyFrame()
+                && !movie.emptyMovie().isEmpty()) {
+            prepareSplit(box, fragment);
         }
         if (fragment.hasSamples()) {
             dataEndOffset = Math.max(dataEndOffset, boxOffset + fragment.getDataEnd());
@@ -173,6 +201,27 @@ final class FragmentedMp4Parser extends ElementParser {
                 endFragmentIfComplete();
             }
         }
+    }
+
+    private void prepareSplit(Mp4Box box, Mp4Fragment fragment) {
+        try {
+            split = Mp4FragmentSplit.splitFragment(box, fragment);
+            splitBodyOffset = boxOffset + box.getHeaderBytes();
+        } catch (BufferUnderflowException error) {
+            // A fragment with a damaged decode time has no entry point.
+        }
+    }
+
+    /** The next file starts with the {@code mdat} box that has just ended. */
+    private void addInnerKeyFrame(Mp4FragmentSplit fragmentSplit) {
+        results.addEntryPoint(new EntryPoint(
+                boxOffset,
+                createHeader(ByteString.EMPTY).concat(fragmentSplit.secondBox()),
+                false,
+                getOffset(),
+                fragmentSplit.firstBody().isEmpty()
+                        ? null
+                        : new Replacement(splitBodyOffset, fragmentSplit.firstBody())));
     }
 
     private void endFragmentIfComplete() {

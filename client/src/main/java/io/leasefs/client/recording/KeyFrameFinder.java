@@ -34,6 +34,7 @@ final class KeyFrameFinder {
     private final ByteBuffer framePrefix;
     private final Map<Integer, ByteString> parameterSetsByType = new TreeMap<>();
     private @Nullable Frame frame;
+    private boolean isFrameStartRefuted;
     private boolean hasMarkedKeyFrames;
 
     KeyFrameFinder(ScanResults results, ProgramTables tables) {
@@ -65,6 +66,7 @@ final class KeyFrameFinder {
                 packet.getContinuityCounter(),
                 layout);
         framePrefix.clear();
+        isFrameStartRefuted = stream.getUnitOffset() < Multiplex.MIN_STREAM_BYTES;
     }
 
     void addPayload(TransportPacket packet) {
@@ -103,13 +105,15 @@ final class KeyFrameFinder {
             if (!missingParameterSets.isEmpty()) {
                 header = header.concat(createPackets(frame, ByteString.copyFrom(parameterSetsByType.values())));
             }
-            results.addKeyFrame(frame.offset, header);
+            results.addKeyFrame(frame.offset, header, !isFrameStartRefuted);
         }
         frame = null;
     }
 
-    void discardFrame() {
-        frame = null;
+    /** Another stream has a partial frame at all offsets from {@code firstOffset} on. */
+    void refuteKeyFrames(long firstOffset) {
+        isFrameStartRefuted |= frame != null && frame.offset >= firstOffset;
+        results.refuteKeyFrames(firstOffset);
     }
 
     /** Returns the index of the next start code that is followed by a byte, or the size of the prefix. */

@@ -10,8 +10,8 @@ import java.util.Set;
  * that does not declare its size. It enters the elements that it needs, and reads their children as a flat sequence.
  */
 final class MatroskaParser extends ElementParser {
-    private static final int EBML = 0x1A45DFA3;
-    private static final int SEGMENT = 0x18538067;
+    static final int EBML = 0x1A45DFA3;
+    static final int SEGMENT = 0x18538067;
     private static final int INFO = 0x1549A966;
     private static final int TRACKS = 0x1654AE6B;
     private static final int TRACK_ENTRY = 0xAE;
@@ -66,8 +66,20 @@ final class MatroskaParser extends ElementParser {
     private long groupTrackNumber;
     private boolean hasGroupReference;
 
-    MatroskaParser(ScanResults results) {
-        super(results);
+    MatroskaParser(ScanResults results, long startOffset) {
+        super(results, startOffset);
+    }
+
+    @Override
+    public ByteString createHeader(ByteString lastHeader) {
+        return fileHeader.isEmpty()
+                ? lastHeader
+                : fileHeader.concat(UNSIZED_CLUSTER).concat(clusterTimestamp);
+    }
+
+    @Override
+    public boolean isInsideAttachment() {
+        return elementId == ATTACHMENTS && isInsideElement();
     }
 
     @Override
@@ -193,8 +205,8 @@ final class MatroskaParser extends ElementParser {
     }
 
     private void startFile(ByteString ebmlHeader) {
-        if (elementOffset > 0) {
-            results.addStreamStart(elementOffset);
+        if (elementOffset > startOffset) {
+            results.addStreamStart(elementOffset, elementOffset);
         }
         leaveCluster();
         hasVideoBlock = false;
@@ -244,6 +256,7 @@ final class MatroskaParser extends ElementParser {
             return;
         }
         awaitedBlockCount = 0;
+        results.addFrameBytes(blockOffset, getOffset() - blockOffset);
         // The first key frame follows the stream's own header.
         if (isKeyFrame && !fileHeader.isEmpty() && hasVideoBlock) {
             if (isFirstVideoBlockPending && results.getBoundary() <= clusterOffset) {
@@ -252,8 +265,7 @@ final class MatroskaParser extends ElementParser {
             } else if (videoTrackNumber != 0 || clusterEndOffset == 0) {
                 allowSplitOfCluster();
                 results.addBoundary(blockOffset);
-                results.addKeyFrame(
-                        blockOffset, fileHeader.concat(UNSIZED_CLUSTER).concat(clusterTimestamp));
+                results.addKeyFrame(blockOffset, createHeader(ByteString.EMPTY));
             }
         }
         isFirstVideoBlockPending = false;
@@ -283,12 +295,12 @@ final class MatroskaParser extends ElementParser {
         return block.hasRemaining() && getVarintBytes(block, 0) + Short.BYTES < block.limit();
     }
 
-    private static int getVarintBytes(ByteBuffer bytes, int index) {
+    static int getVarintBytes(ByteBuffer bytes, int index) {
         return Integer.numberOfLeadingZeros(Byte.toUnsignedInt(bytes.get(index))) - (Integer.SIZE - Byte.SIZE) + 1;
     }
 
     /** Returns {@link #UNKNOWN_SIZE} if all bits of the value are set. */
-    private static long readVarint(ByteBuffer bytes, int index) {
+    static long readVarint(ByteBuffer bytes, int index) {
         int byteCount = getVarintBytes(bytes, index);
         long mask = (1L << (7 * byteCount)) - 1;
         long value = readUnsigned(bytes, index, byteCount) & mask;

@@ -2,27 +2,37 @@ package io.leasefs.client.recording;
 
 import io.leasefs.client.recording.Mp4Movie.SampleDefaults;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@code moof} box: where its samples lie, and whether it starts with a key frame. Offsets are relative to the
  * box. It also rewrites absolute offsets in the box as relative ones.
  */
 final class Mp4Fragment {
+    record Sample(long offset, long size, long duration, int flags, int timeOffset) {
+        boolean isKeyFrame() {
+            return (flags & NON_SYNC_SAMPLE) == 0;
+        }
+    }
+
+    private static final int MAX_LISTED_SAMPLE_COUNT = 1 << 16;
+
     private static final int BASE_OFFSET_PRESENT = 0x1;
-    private static final int DESCRIPTION_INDEX_PRESENT = 0x2;
+    static final int DESCRIPTION_INDEX_PRESENT = 0x2;
     private static final int DEFAULT_DURATION_PRESENT = 0x8;
     private static final int DEFAULT_SIZE_PRESENT = 0x10;
     private static final int DEFAULT_FLAGS_PRESENT = 0x20;
-    private static final int BASE_IS_MOOF = 0x20000;
+    static final int BASE_IS_MOOF = 0x20000;
 
-    private static final int DATA_OFFSET_PRESENT = 0x1;
+    static final int DATA_OFFSET_PRESENT = 0x1;
     private static final int FIRST_FLAGS_PRESENT = 0x4;
     private static final int DURATION_PRESENT = 0x100;
     private static final int SIZE_PRESENT = 0x200;
     private static final int FLAGS_PRESENT = 0x400;
     private static final int TIME_OFFSET_PRESENT = 0x800;
-    private static final int SAMPLE_FIELDS = DURATION_PRESENT | SIZE_PRESENT | FLAGS_PRESENT | TIME_OFFSET_PRESENT;
+    static final int SAMPLE_FIELDS = DURATION_PRESENT | SIZE_PRESENT | FLAGS_PRESENT | TIME_OFFSET_PRESENT;
 
     private static final int NON_SYNC_SAMPLE = 0x10000;
 
@@ -30,6 +40,12 @@ final class Mp4Fragment {
     private static final long PADDING_BOX = 0x00000008_66726565L;
 
     private final Mp4Movie movie;
+    private final List<Sample> videoSamples = new ArrayList<>();
+    private final boolean shouldListSamples;
+    private long fileOffset;
+    private @Nullable Mp4Box videoTrack;
+    private int runCount;
+    private boolean hasImplicitOffsets;
     private long dataEnd = Long.MIN_VALUE;
     private long nextDataOffset;
     private boolean hasVideoSample;
@@ -40,12 +56,14 @@ final class Mp4Fragment {
      * @param fileOffset the offset of {@code box} in the file that its absolute offsets refer to, or -1 if unknown
      * @throws java.nio.BufferUnderflowException if a box is too short for its fields
      */
-    Mp4Fragment(Mp4Box box, long fileOffset, Mp4Movie movie) {
+    Mp4Fragment(Mp4Box box, long fileOffset, Mp4Movie movie, boolean shouldListSamples) {
         this.movie = movie;
+        this.fileOffset = fileOffset;
+        this.shouldListSamples = shouldListSamples;
         this.startsWithKeyFrame = movie.videoTrackId() == 0;
         for (Mp4Box track : box.findBoxes("traf")) {
             for (Mp4Box trackHeader : track.findBoxes("tfhd")) {
-                parseTrack(trackHeader, track.findBoxes("trun"), fileOffset);
+                parseTrack(track, trackHeader, box.bytes().limit());
             }
         }
     }
@@ -62,31 +80,65 @@ final class Mp4Fragment {
         return startsWithKeyFrame;
     }
 
+    /** Is empty without {@code shouldListSamples}. */
+    List<Sample> getVideoSamples() {
+        return videoSamples;
+    }
+
+    /** Returns the {@code traf} box that has all video samples, or null. */
+    @Nullable
+    Mp4Box getVideoTrack() {
+        return videoTrack;
+    }
+
+    /** Returns whether the offset of a run follows from the samples of the run before it. */
+    boolean hasImplicitOffsets() {
+        return hasImplicitOffsets;
+    }
+
     boolean isRewritten() {
         return isRewritten;
     }
 
-    private void parseTrack(Mp4Box trackHeader, List<Mp4Box> runs, long fileOffset) {
+    private void parseTrack(Mp4Box track, Mp4Box trackHeader, int fragmentBoxBytes) {
+        List<Mp4Box> runs = track.findBoxes("trun");
         ByteBuffer body = trackHeader.getBody();
         int flags = body.getInt();
         int trackId = body.getInt();
         long base = (flags & BASE_IS_MOOF) != 0 ? 0 : nextDataOffset;
         if ((flags & BASE_OFFSET_PRESENT) != 0) {
             long absoluteBase = body.getLong();
+            if (runCount == 0 && !runs.isEmpty() && pointsBehindBox(runs.get(0), fragmentBoxBytes)) {
+                // This also holds after the loss of bytes, of which a scanner that has resumed knows nothing.
+                fileOffset = absoluteBase;
+            }
             base = fileOffset < 0 ? 0 : absoluteBase - fileOffset;
         }
-        SampleDefaults defaults = movie.defaultsByTrackId().getOrDefault(trackId, new SampleDefaults(0, 0));
+        hasImplicitOffsets |= runCount > 0 && (flags & (BASE_IS_MOOF | BASE_OFFSET_PRESENT)) == 0;
+        SampleDefaults defaults = movie.defaultsByTrackId().getOrDefault(trackId, new SampleDefaults(0, 0, 0));
         readField(body, flags, DESCRIPTION_INDEX_PRESENT, 0);
-        readField(body, flags, DEFAULT_DURATION_PRESENT, 0);
-        defaults = new SampleDefaults(readField(body, flags, DEFAULT_SIZE_PRESENT, defaults.size()), (int)
-                readField(body, flags, DEFAULT_FLAGS_PRESENT, defaults.flags()));
+        defaults = new SampleDefaults(
+                readField(body, flags, DEFAULT_DURATION_PRESENT, defaults.duration()),
+                readField(body, flags, DEFAULT_SIZE_PRESENT, defaults.size()),
+                (int) readField(body, flags, DEFAULT_FLAGS_PRESENT, defaults.flags()));
         nextDataOffset = base;
+        if (trackId == movie.videoTrackId()) {
+            videoTrack = hasVideoSample ? null : track;
+        }
         for (Mp4Box run : runs) {
             parseRun(run.getBody(), base, defaults, trackId == movie.videoTrackId());
         }
         if ((flags & BASE_OFFSET_PRESENT) != 0 && trackHeader.getHeaderBytes() == Mp4Box.HEADER_BYTES) {
             removeAbsoluteBase(trackHeader, runs, base);
         }
+    }
+
+    /** Returns whether the first sample is at the start of the {@code mdat} box if the base is the {@code moof} box. */
+    private static boolean pointsBehindBox(Mp4Box run, int fragmentBoxBytes) {
+        ByteBuffer body = run.getBody();
+        int flags = body.getInt();
+        body.getInt();
+        return (flags & DATA_OFFSET_PRESENT) != 0 && body.getInt() == fragmentBoxBytes + Mp4Box.HEADER_BYTES;
     }
 
     private void parseRun(ByteBuffer run, long base, SampleDefaults defaults, boolean isVideo) {
@@ -96,15 +148,21 @@ final class Mp4Fragment {
             nextDataOffset = base + run.getInt();
         }
         long firstFlags = readField(run, flags, FIRST_FLAGS_PRESENT, defaults.flags());
-        boolean hasSampleFields = (flags & SAMPLE_FIELDS) != 0;
-        for (long index = 0; hasSampleFields && index < sampleCount; index++) {
-            readField(run, flags, DURATION_PRESENT, 0);
-            nextDataOffset += readField(run, flags, SIZE_PRESENT, defaults.size());
-            long sampleFlags = readField(run, flags, FLAGS_PRESENT, firstFlags);
+        runCount++;
+        boolean isListed = isVideo && shouldListSamples && videoSamples.size() + sampleCount <= MAX_LISTED_SAMPLE_COUNT;
+        boolean visitsSamples = (flags & SAMPLE_FIELDS) != 0 || isListed;
+        for (long index = 0; visitsSamples && index < sampleCount; index++) {
+            long duration = readField(run, flags, DURATION_PRESENT, defaults.duration());
+            long size = readField(run, flags, SIZE_PRESENT, defaults.size());
+            long sampleFlags = readField(run, flags, FLAGS_PRESENT, index == 0 ? firstFlags : defaults.flags());
             firstFlags = index == 0 ? sampleFlags : firstFlags;
-            readField(run, flags, TIME_OFFSET_PRESENT, 0);
+            long timeOffset = readField(run, flags, TIME_OFFSET_PRESENT, 0);
+            if (isListed) {
+                videoSamples.add(new Sample(nextDataOffset, size, duration, (int) sampleFlags, (int) timeOffset));
+            }
+            nextDataOffset += size;
         }
-        if (!hasSampleFields) {
+        if (!visitsSamples) {
             nextDataOffset += sampleCount * defaults.size();
         }
         if (sampleCount > 0) {

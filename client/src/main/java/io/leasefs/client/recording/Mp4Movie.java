@@ -13,7 +13,7 @@ import java.util.Map;
  * @param emptyMovie the box without the samples that it lists itself, for the header of another file
  */
 record Mp4Movie(Map<Integer, SampleDefaults> defaultsByTrackId, int videoTrackId, ByteString emptyMovie) {
-    record SampleDefaults(long size, int flags) {}
+    record SampleDefaults(long duration, long size, int flags) {}
 
     static final Mp4Movie UNKNOWN = new Mp4Movie(Map.of(), 0, ByteString.EMPTY);
 
@@ -28,7 +28,11 @@ record Mp4Movie(Map<Integer, SampleDefaults> defaultsByTrackId, int videoTrackId
         for (Mp4Box trackExtends : movie.findBoxes("mvex", "trex")) {
             ByteBuffer body = trackExtends.getBody();
             defaultsByTrackId.put(
-                    body.getInt(4), new SampleDefaults(Integer.toUnsignedLong(body.getInt(16)), body.getInt(20)));
+                    body.getInt(4),
+                    new SampleDefaults(
+                            Integer.toUnsignedLong(body.getInt(12)),
+                            Integer.toUnsignedLong(body.getInt(16)),
+                            body.getInt(20)));
         }
         int videoTrackId = 0;
         for (Mp4Box track : movie.findBoxes("trak")) {

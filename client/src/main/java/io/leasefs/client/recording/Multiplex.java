@@ -2,6 +2,7 @@ package io.leasefs.client.recording;
 
 import static io.leasefs.client.recording.BoundaryScanner.MAX_LOOKAHEAD_BYTES;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +26,7 @@ final class Multiplex {
     private static final int MAX_FRAME_COUNT_PER_BOUNDARY = 128;
 
     /** A shorter stream may hold only tables, and players do not detect its format. */
-    private static final int MIN_STREAM_BYTES = 12 * TransportPacket.PACKET_BYTES;
+    static final int MIN_STREAM_BYTES = 12 * TransportPacket.PACKET_BYTES;
 
     /** Bounds the bytes that stay unflushed because of a frame that never ends. */
     private static final int MAX_BOUNDARY_DISTANCE_BYTES = 32 << 20;
@@ -47,6 +48,7 @@ final class Multiplex {
     private @Nullable ElementaryStream primaryStream;
 
     private int primaryFrameCountSinceBoundary;
+    private long primaryFrameOffset;
 
     Multiplex(ScanResults results) {
         this.results = results;
@@ -82,6 +84,10 @@ final class Multiplex {
         candidates.clear();
     }
 
+    ByteString getTablePackets() {
+        return tables.getPackets();
+    }
+
     long getSettledOffset() {
         return candidates.isEmpty() ? Long.MAX_VALUE : candidates.getFirst();
     }
@@ -106,6 +112,7 @@ final class Multiplex {
         boolean isPrimary = stream.equals(primaryStream);
         if (isPrimary && event != ElementaryStream.Event.NONE) {
             keyFrameFinder.addPayload(packet);
+            results.addFrameBytes(primaryFrameOffset, packet.getPayloadBytes());
         }
         if (event == ElementaryStream.Event.CONTINUATION || event == ElementaryStream.Event.FRAME_START) {
             stream.refutableOffset = endOffset;
@@ -137,6 +144,7 @@ final class Multiplex {
         }
         if (stream.equals(primaryStream)) {
             results.addFrame();
+            primaryFrameOffset = frameOffset;
             keyFrameFinder.startFrame(stream, packet, layout);
             primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
             if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY
@@ -150,11 +158,12 @@ final class Multiplex {
         openStreams.removeIf(stream -> stream.refutableOffset < windowOffset);
         if (primaryStream != null && primaryStream.refutableOffset < windowOffset) {
             primaryStream = null;
-            keyFrameFinder.discardFrame();
+            keyFrameFinder.endFrame();
         }
     }
 
     private void refuteCandidates(long firstOffset) {
+        keyFrameFinder.refuteKeyFrames(firstOffset);
         while (!candidates.isEmpty() && candidates.getLast() >= firstOffset) {
             candidates.removeLast();
         }

@@ -1,6 +1,7 @@
 package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a parser's boundaries, and passes its entry points to the listener. */
@@ -8,8 +9,15 @@ final class ScanResults {
     /** A key frame that is not at a boundary becomes an entry point after this many in a row were skipped. */
     private static final int MAX_SKIPPED_KEY_FRAME_COUNT = 4;
 
+    private static final int MAX_UNCONFIRMED_KEY_FRAME_COUNT = 256;
+
     private final @Nullable SplitListener listener;
+
+    /** The key frames after the boundary that become entry points unless the next packet of another stream refutes them. */
+    private final ArrayDeque<EntryPoint> unconfirmedKeyFrames = new ArrayDeque<>();
+
     private long boundary;
+    private long lastStreamStartOffset;
     private int skippedKeyFrameCount;
     private long firstKeyFrameOffset = -1;
     private long frameCount;
@@ -33,6 +41,10 @@ final class ScanResults {
     }
 
     void addBoundary(long offset) {
+        while (!unconfirmedKeyFrames.isEmpty()
+                && unconfirmedKeyFrames.getFirst().offset() <= offset) {
+            addEntryPoint(unconfirmedKeyFrames.removeFirst());
+        }
         boundary = Math.max(boundary, offset);
     }
 
@@ -48,18 +60,49 @@ final class ScanResults {
         frameCount++;
     }
 
-    void addKeyFrame(long offset, ByteString header) {
-        if (firstKeyFrameOffset < 0) {
-            firstKeyFrameOffset = offset;
-        }
-        if (offset == boundary || (offset > boundary && ++skippedKeyFrameCount > MAX_SKIPPED_KEY_FRAME_COUNT)) {
-            skippedKeyFrameCount = 0;
-            addEntryPoint(new EntryPoint(offset, header, false));
+    void addFrameBytes(long frameOffset, long byteCount) {
+        if (listener != null) {
+            listener.addFrameBytes(frameOffset, byteCount);
         }
     }
 
-    void addStreamStart(long offset) {
-        addEntryPoint(new EntryPoint(offset, ByteString.EMPTY, true));
+    void addKeyFrame(long offset, ByteString header) {
+        addKeyFrame(offset, header, false);
+    }
+
+    /** @param mayBecomeBoundary whether a key frame after the boundary only awaits the next packets of other streams */
+    void addKeyFrame(long offset, ByteString header, boolean mayBecomeBoundary) {
+        if (firstKeyFrameOffset < 0) {
+            firstKeyFrameOffset = offset;
+        }
+        var entryPoint = new EntryPoint(offset, header, false);
+        if (offset == boundary || (offset > boundary && skippedKeyFrameCount >= MAX_SKIPPED_KEY_FRAME_COUNT)) {
+            unconfirmedKeyFrames.clear();
+            addEntryPoint(entryPoint);
+        } else if (offset > boundary
+                && mayBecomeBoundary
+                && unconfirmedKeyFrames.size() < MAX_UNCONFIRMED_KEY_FRAME_COUNT) {
+            unconfirmedKeyFrames.add(entryPoint);
+        } else if (offset > boundary) {
+            skippedKeyFrameCount++;
+        }
+    }
+
+    /** Another stream has a partial frame at all offsets from {@code firstOffset} on. */
+    void refuteKeyFrames(long firstOffset) {
+        while (!unconfirmedKeyFrames.isEmpty() && unconfirmedKeyFrames.getLast().offset() >= firstOffset) {
+            unconfirmedKeyFrames.removeLast();
+            skippedKeyFrameCount++;
+        }
+    }
+
+    /** The boundary may have passed {@code offset} by a part of the signature. */
+    void addStreamStart(long offset, long previousEndOffset) {
+        if (listener != null && offset > lastStreamStartOffset) {
+            listener.addEntryPoint(new EntryPoint(offset, ByteString.EMPTY, true, previousEndOffset, null));
+        }
+        lastStreamStartOffset = offset;
+        addBoundary(offset);
     }
 
     void replaceBytes(long offset, ByteString replacement) {
@@ -68,10 +111,11 @@ final class ScanResults {
         }
     }
 
-    private void addEntryPoint(EntryPoint entryPoint) {
+    void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
             listener.addEntryPoint(entryPoint);
-            boundary = entryPoint.offset();
+            boundary = entryPoint.getFlushOffset();
+            skippedKeyFrameCount = 0;
         }
     }
 }

@@ -20,6 +20,8 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
     private static final int ADAPTATION_FIELD_FLAG = 0x20;
     private static final int PAYLOAD_FLAG = 0x10;
     private static final int RANDOM_ACCESS_FLAG = 0x40;
+    private static final int PES_TIMES_INDEX = 9;
+    private static final int TIME_BYTES = 5;
 
     /** Writes a packet with as much of {@code payload} as fits, and stuffing before a shorter one. */
     static void writePacket(ByteBuffer target, int pid, int counter, ByteBuffer payload) {
@@ -88,6 +90,22 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
         return isUnitStart()
                 && getPayloadBytes() >= Integer.BYTES
                 && getPayload().getInt() >>> Byte.SIZE == 1;
+    }
+
+    /** Returns the decoding time of the PES packet that starts here, in units of 1/90,000 s, or -1. */
+    long getDecodingTime() {
+        if (!startsPesPacket() || isScrambled() || getPayloadBytes() < PES_TIMES_INDEX + 2 * TIME_BYTES) {
+            return -1;
+        }
+        ByteBuffer payload = getPayload();
+        int timeFlags = Byte.toUnsignedInt(payload.get(PES_TIMES_INDEX - 2)) >>> 6;
+        if (timeFlags < 2 || (payload.get(PES_TIMES_INDEX - 3) & 0xC0) != 0x80) {
+            return -1;
+        }
+        int index = PES_TIMES_INDEX + (timeFlags == 3 ? TIME_BYTES : 0);
+        return (payload.get(index) & 0x0EL) << 29
+                | (payload.getShort(index + 1) & 0xFFFEL) << 14
+                | (payload.getShort(index + 3) & 0xFFFEL) >>> 1;
     }
 
     /** Returns the header and the last bytes, which a duplicate packet shares with its original. */

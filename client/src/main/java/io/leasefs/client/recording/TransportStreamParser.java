@@ -5,10 +5,13 @@ import static io.leasefs.client.recording.TransportPacket.COUNTER_MASK;
 import static io.leasefs.client.recording.TransportPacket.HEADER_BYTES;
 import static io.leasefs.client.recording.TransportPacket.SYNC_BYTE;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.client.recording.PacketLayout.Match;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,11 @@ final class TransportStreamParser implements ContainerParser {
     /** A damaged range that is shorter than this counts as part of a frame, and contains no boundary. */
     private static final int MAX_DAMAGE_BYTES = 64 << 10;
 
+    private static final int TIME_BITS = 33;
+
+    /** One second. A stream that advances by at most this much is continued, even if some packets were lost. */
+    private static final long MAX_CONTINUOUS_TIME_STEP = 90_000;
+
     private final ScanResults results;
     private final Multiplex multiplex;
 
@@ -33,6 +41,8 @@ final class TransportStreamParser implements ContainerParser {
 
     /** By PID, except that of null packets: one more than the last continuity counter, or 0. */
     private final byte[] nextCounters;
+
+    private final Map<Integer, Long> decodingTimesByPid = new HashMap<>();
 
     private @Nullable PacketLayout layout;
     private long offset;
@@ -98,21 +108,40 @@ final class TransportStreamParser implements ContainerParser {
             return true;
         }
         var comparedPids = new HashSet<Integer>();
+        boolean areCountersContinued = true;
+        boolean isTimeContinued = false;
+        boolean isTimeCompared = false;
         int firstIndex = Math.floorMod(layout.prefixBytes - window.position(), layout.totalBytes);
         for (int index = firstIndex; index + HEADER_BYTES < bytes.limit(); index += layout.totalBytes) {
             var packet = new TransportPacket(bytes, index);
             if (bytes.get(index) != SYNC_BYTE) {
-                return false;
+                return isTimeContinued;
             }
             // The partial packet in the window has not been counted, so then the position of the sync bytes decides.
             int expectedCounter = window.position() == 0 ? getExpectedCounter(packet) : -1;
-            if (expectedCounter >= 0
-                    && comparedPids.add(packet.getPid())
-                    && packet.getContinuityCounter() != (expectedCounter & COUNTER_MASK)) {
-                return false;
+            if (expectedCounter >= 0 && comparedPids.add(packet.getPid())) {
+                areCountersContinued &= packet.getContinuityCounter() == (expectedCounter & COUNTER_MASK);
+            }
+            // One counter of another stream matches in one case of 16.
+            Long lastTime = decodingTimesByPid.get(packet.getPid());
+            if (!isTimeCompared
+                    && lastTime != null
+                    && index + TransportPacket.PACKET_BYTES <= bytes.limit()
+                    && packet.getDecodingTime() >= 0) {
+                long step = (packet.getDecodingTime() - lastTime) << (Long.SIZE - TIME_BITS) >> (Long.SIZE - TIME_BITS);
+                if (step < 0) {
+                    return false;
+                }
+                isTimeCompared = true;
+                isTimeContinued = step > 0 && step <= MAX_CONTINUOUS_TIME_STEP;
             }
         }
-        return true;
+        return areCountersContinued || isTimeContinued;
+    }
+
+    @Override
+    public ByteString createHeader(ByteString lastHeader) {
+        return lastHeader.isEmpty() ? multiplex.getTablePackets() : lastHeader;
     }
 
     /** Returns -1 if the counter is unknown, or if it does not advance in such a packet. */
@@ -146,6 +175,10 @@ final class TransportStreamParser implements ContainerParser {
             multiplex.addPacket(packet, layout, offset);
             if (packet.getPid() < nextCounters.length && packet.getPayloadBytes() > 0) {
                 nextCounters[packet.getPid()] = (byte) (packet.getContinuityCounter() + 1);
+                long decodingTime = packet.getDecodingTime();
+                if (decodingTime >= 0) {
+                    decodingTimesByPid.put(packet.getPid(), decodingTime);
+                }
             }
             bytes.position(bytes.position() + layout.totalBytes);
             offset += layout.totalBytes;

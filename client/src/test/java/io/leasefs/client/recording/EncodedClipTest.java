@@ -5,6 +5,7 @@ import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
 import static io.leasefs.testkit.Clips.H264_AND_AAC;
 import static io.leasefs.testkit.Clips.MATROSKA;
 import static io.leasefs.testkit.Clips.MPEG_TS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -55,6 +56,8 @@ class EncodedClipTest {
                 H264_AND_AAC + FRAGMENTED_MP4,
                 H264_AND_AAC + FRAGMENTED_MP4 + " -frag_duration 200000",
                 H264_AND_AAC + " -f mp4 -movflags frag_keyframe",
+                H264_AND_AAC + " -f mp4 -movflags empty_moov -frag_duration 750000",
+                H264_AND_AAC + " -f mp4 -movflags empty_moov+default_base_moof+separate_moof -frag_duration 300000",
                 H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov",
                 H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov+omit_tfhd_offset",
                 H264_AND_AAC + " -f mp4 -movflags frag_keyframe+dash+separate_moof",
@@ -178,6 +181,99 @@ class EncodedClipTest {
         List<byte[]> files = stream.splitAtEntryPoints();
         assertThat(files).hasSize(6);
         assertThat(decodeFrames(files.getLast())).isEqualTo(decodeFrames(files.get(1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" -f mp4 -movflags frag_keyframe+empty_moov", MATROSKA})
+    void splitsAtEncoderThatRestartsAnywhereInsideElement(String format) throws Exception {
+        byte[] firstClip = Clips.encodeClip(3, H264_AND_AAC + format);
+        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + " -s 160x120" + format);
+        stream.scanInPieces(firstClip, 11);
+        long boundary = stream.entryPoints.getFirst().offset();
+        long nextBoundary = stream.entryPoints.get(1).offset();
+        for (long length : List.of(boundary + 3, boundary + 100, boundary + 9000, nextBoundary - 5)) {
+            var restartedStream = new ScannedStream();
+            restartedStream.scanBytes(Arrays.copyOf(firstClip, (int) length), secondClip);
+
+            var frames = new ArrayList<String>();
+            for (byte[] file : restartedStream.splitAtEntryPoints()) {
+                if (file.length > 2000) {
+                    frames.addAll(decodeFrames(file));
+                }
+            }
+            assertThat(frames)
+                    .hasSizeGreaterThanOrEqualTo(75)
+                    .endsWith(decodeFrames(secondClip).toArray(String[]::new));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" -f mp4 -movflags frag_keyframe+empty_moov", MATROSKA})
+    void findsStreamAfterText(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + format);
+        byte[] text = "Setting pipeline to PLAYING ...\n".getBytes(UTF_8);
+        stream.scanInPieces(Bytes.concat(text, clip), 11);
+        var scanner = new BoundaryScanner();
+        scanner.scanBytes(ByteBuffer.wrap(Bytes.concat(text, clip), 0, clip.length / 2));
+
+        List<byte[]> files = stream.splitAtEntryPoints();
+        assertThat(files).hasSize(4).startsWith(text);
+        for (byte[] file : files.subList(1, 4)) {
+            assertThat(decodeFrames(file)).hasSize(25);
+        }
+        assertThat(scanner.getBoundary()).isEqualTo(stream.entryPoints.get(1).offset());
+    }
+
+    @Test
+    void takesNoImageOrAttachmentForNewStream() throws Exception {
+        Path attachment = Files.write(directory.resolve("attachment"), Clips.encodeClip(1, " -vn" + FRAGMENTED_MP4));
+        stream.scanInPieces(
+                Clips.encodeClip(
+                        1, " -s 32x32 -c:v jpeg2000 -attach " + attachment + " -metadata:s:t mimetype=a/b" + MATROSKA),
+                11);
+
+        assertThat(stream.entryPoints).isNotEmpty().noneMatch(EntryPoint::isStreamStart);
+    }
+
+    @Test
+    void splitsAtEachKeyFrameBesideSlowSecondVideoStream() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                6,
+                " -map 0:v -map 0:v -c:v libx264 -preset ultrafast -tune zerolatency -g:v:0 26 -g:v:1 1 -r:v:1 1"
+                        + MPEG_TS);
+        stream.scanInPieces(clip, 1000);
+
+        assertThat(stream.entryPoints).hasSizeGreaterThanOrEqualTo(4);
+        for (byte[] file : stream.splitAtEntryPoints().subList(0, 4)) {
+            assertThat(decodeFrames(file)).hasSize(26);
+        }
+    }
+
+    @Test
+    void splitsSlowVideoBesideManyAudioPackets() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                24,
+                " -r 1/6 -c:v libx264 -tune zerolatency -g 1 -c:a aac -pes_payload_size 0 -max_interleave_delta 0"
+                        + MPEG_TS);
+        stream.scanInPieces(clip, 1000);
+
+        assertThat(stream.entryPoints).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void tellsRestartedEncoderFromLostPacketsByTime() throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + " -an" + MPEG_TS);
+        List<Integer> frameOffsets = Clips.findVideoFrames(clip);
+        stream.scanBytes(Arrays.copyOf(clip, frameOffsets.get(30)));
+        byte[] restartedClip = Arrays.copyOfRange(clip, frameOffsets.getFirst(), frameOffsets.get(1));
+        // Gives the first packet the continuity counter that the scanner expects.
+        restartedClip[3] = (byte) ((restartedClip[3] & 0xF0) | (clip[frameOffsets.get(30) + 3] & 0x0F));
+
+        assertThat(stream.scanner.isContinuedBy(ByteBuffer.wrap(restartedClip))).isFalse();
+        for (int frameIndex = 30; frameIndex < 35; frameIndex++) {
+            assertThat(stream.scanner.isContinuedBy(ByteBuffer.wrap(clip).position(frameOffsets.get(frameIndex))))
+                    .isTrue();
+        }
     }
 
     @ParameterizedTest

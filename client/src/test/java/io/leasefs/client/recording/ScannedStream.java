@@ -22,7 +22,8 @@ final class ScannedStream implements SplitListener {
 
     @Override
     public void addEntryPoint(EntryPoint entryPoint) {
-        assertThat(entryPoint.offset()).isGreaterThanOrEqualTo(scanner.getBoundary());
+        assertThat(entryPoint.offset() + (entryPoint.isStreamStart() ? BoundaryScanner.MAX_STREAM_SIGNATURE_BYTES : 0))
+                .isGreaterThanOrEqualTo(scanner.getBoundary());
         entryPoints.add(entryPoint);
     }
 
@@ -66,8 +67,13 @@ final class ScannedStream implements SplitListener {
         var ends = new ArrayList<>(entryPoints);
         ends.add(new EntryPoint(stream.length, ByteString.EMPTY, true));
         for (EntryPoint end : ends) {
+            EntryPoint.Replacement replacement = end.previousEndReplacement();
+            if (replacement != null) {
+                replacement.bytes().copyTo(stream, (int) replacement.offset());
+            }
             files.add(start.header()
-                    .concat(ByteString.copyFrom(stream, (int) start.offset(), (int) (end.offset() - start.offset())))
+                    .concat(ByteString.copyFrom(
+                            stream, (int) start.offset(), (int) (end.previousEndOffset() - start.offset())))
                     .toByteArray());
             start = end;
         }

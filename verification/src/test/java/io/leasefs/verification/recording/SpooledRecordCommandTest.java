@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code leasefs record} with a spool. The input has no format, so the files of a feed add up to exactly the input. */
@@ -270,11 +271,13 @@ class SpooledRecordCommandTest {
 
     /**
      * The recorder receives 7 s and flushes nothing, as in a partition. The standby has an encoder of its own, which starts
-     * at 3 s. With a gap it misses the seconds 4 and 5.
+     * at 3 s. It misses {@code gapFrameCount} frames before its frame {@code gapEndIndex}.
      */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void drainSkipsOnlyFramesThatStandbyHasStored(boolean hasGap, @TempDir Path standbySpool) throws Exception {
+    @CsvSource({"25, 0", "75, 50", "50, 5"})
+    void drainSkipsOnlyFramesThatStandbyHasStored(int gapEndIndex, int gapFrameCount, @TempDir Path standbySpool)
+            throws Exception {
+        boolean hasGap = gapFrameCount > 0;
         byte[] clip = Clips.encodeClip(10, Clips.H264_AND_AAC + Clips.MPEG_TS);
         Path clipFile = Files.write(standbySpool.resolve("clip"), clip);
         byte[] standbyClip = Clips.runFfmpeg("-i " + clipFile + " -ss 2.5 -c:v copy -c:a aac -f mpegts -");
@@ -286,8 +289,8 @@ class SpooledRecordCommandTest {
         RunningCommand standby =
                 cluster.commands().startCommand("record", path, "--take-over", "--spool-directory=" + standbySpool);
         List<Integer> frameOffsets = Clips.findVideoFrames(standbyClip);
-        standby.writeInput(Arrays.copyOf(standbyClip, frameOffsets.get(25)));
-        standby.writeInput(Arrays.copyOfRange(standbyClip, frameOffsets.get(hasGap ? 75 : 25), standbyClip.length));
+        standby.writeInput(Arrays.copyOf(standbyClip, frameOffsets.get(gapEndIndex - gapFrameCount)));
+        standby.writeInput(Arrays.copyOfRange(standbyClip, frameOffsets.get(gapEndIndex), standbyClip.length));
         recorder.waitForExit().assertFailure("was taken over");
 
         assertThat(startCommand("--drain")
@@ -303,7 +306,9 @@ class SpooledRecordCommandTest {
             frames.addAll(Ffmpeg.parseFrames(Ffmpeg.runCommand("-v fatal -i "
                     + Files.write(spool.resolve("clip"), readFile(file)) + " -vsync passthrough -f framecrc -")));
         }
-        assertThat(frames).containsAll(Clips.decodeFrames("-i " + clipFile)).hasSize(hasGap ? 300 : 250);
+        assertThat(frames)
+                .containsAll(Clips.decodeFrames("-i " + clipFile))
+                .hasSize(hasGap ? 350 - gapFrameCount : 250);
     }
 
     @Test

@@ -1,0 +1,107 @@
+package io.leasefs.client.recording;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.leasefs.client.recording.Mp4Fragment.Sample;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a fragment at the last key frame inside it. Both files get the whole {@code mdat} box, each with its own
+ * {@code moof} box. The first file keeps the samples of all other tracks.
+ *
+ * @param firstBody replaces the body of the {@code moof} box in the first file. If it is empty, that box cannot be changed in
+ *     place, and the first file has the second one's frames too.
+ * @param secondBox lists the video from the key frame on
+ */
+record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
+    private static final int VERSION_1 = 1 << 24;
+    private static final int RUN_PREFIX_BYTES = 3 * Integer.BYTES;
+    private static final int SAMPLE_BYTES = 4 * Integer.BYTES;
+
+    /** Returns null unless the video of {@code fragment} is one unencrypted run with a key frame after its start. */
+    static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment) {
+        List<Sample> samples = fragment.getVideoSamples();
+        int keyFrameIndex = samples.size() - 1;
+        while (keyFrameIndex > 0 && !samples.get(keyFrameIndex).isKeyFrame()) {
+            keyFrameIndex--;
+        }
+        Mp4Box track = fragment.getVideoTrack();
+        if (keyFrameIndex <= 0
+                || track == null
+                || track.findBoxes("trun").size() != 1
+                || !track.findBoxes("saiz").isEmpty()
+                || !track.findBoxes("senc").isEmpty()
+                || samples.get(0).offset() < box.bytes().limit()) {
+            return null;
+        }
+        ByteString secondBox = createSecondBox(box, track, samples, keyFrameIndex);
+        if (fragment.hasImplicitOffsets()) {
+            return new Mp4FragmentSplit(ByteString.EMPTY, secondBox);
+        }
+        track.findBoxes("trun").get(0).getBody().putInt(Integer.BYTES, keyFrameIndex);
+        return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox);
+    }
+
+    private static ByteString createSecondBox(Mp4Box box, Mp4Box track, List<Sample> samples, int keyFrameIndex) {
+        ByteString sequence = ByteString.copyFrom(box.findBoxes("mfhd").stream()
+                .map(header -> ByteString.copyFrom(header.bytes().duplicate()))
+                .toList());
+        long skippedDuration = samples.subList(0, keyFrameIndex).stream()
+                .mapToLong(Sample::duration)
+                .sum();
+        ByteString trackPrefix = createTrackHeader(track).concat(createDecodeTime(track, skippedDuration));
+        List<Sample> listedSamples = samples.subList(keyFrameIndex, samples.size());
+        ByteBuffer run = ByteBuffer.allocate(RUN_PREFIX_BYTES + SAMPLE_BYTES * listedSamples.size());
+        int boxBytes = 3 * Mp4Box.HEADER_BYTES + sequence.size() + trackPrefix.size() + run.capacity();
+        int version = track.findBoxes("trun").get(0).getBody().getInt(0) & VERSION_1;
+        run.putInt(version | Mp4Fragment.DATA_OFFSET_PRESENT | Mp4Fragment.SAMPLE_FIELDS)
+                .putInt(listedSamples.size())
+                .putInt((int) (listedSamples.get(0).offset() - box.bytes().limit() + boxBytes));
+        for (Sample sample : listedSamples) {
+            run.putInt((int) sample.duration())
+                    .putInt((int) sample.size())
+                    .putInt(sample.flags())
+                    .putInt(sample.timeOffset());
+        }
+        return createBox(
+                "moof",
+                sequence.concat(
+                        createBox("traf", trackPrefix.concat(createBox("trun", ByteString.copyFrom(run.array()))))));
+    }
+
+    /** Keeps the track id and the sample description. The fragment has already made the base offset relative. */
+    private static ByteString createTrackHeader(Mp4Box track) {
+        ByteBuffer body = track.findBoxes("tfhd").get(0).getBody();
+        int descriptionFlag = body.getInt(0) & Mp4Fragment.DESCRIPTION_INDEX_PRESENT;
+        return createBox(
+                "tfhd",
+                ByteString.copyFrom(Ints.toByteArray(Mp4Fragment.BASE_IS_MOOF | descriptionFlag))
+                        .concat(ByteString.copyFrom(
+                                body.slice(Integer.BYTES, Integer.BYTES * (descriptionFlag == 0 ? 1 : 2)))));
+    }
+
+    private static ByteString createDecodeTime(Mp4Box track, long skippedDuration) {
+        List<Mp4Box> boxes = track.findBoxes("tfdt");
+        if (boxes.isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        ByteBuffer body = boxes.get(0).getBody();
+        long time = (body.getInt() & VERSION_1) != 0 ? body.getLong() : Integer.toUnsignedLong(body.getInt());
+        return createBox(
+                "tfdt",
+                ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                        .putInt(VERSION_1)
+                        .putLong(time + skippedDuration)
+                        .array()));
+    }
+
+    private static ByteString createBox(String type, ByteString body) {
+        return ByteString.copyFrom(Ints.toByteArray(Mp4Box.HEADER_BYTES + body.size()))
+                .concat(ByteString.copyFrom(type, ISO_8859_1))
+                .concat(body);
+    }
+}

@@ -1,0 +1,79 @@
+package io.leasefs.client.recording;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the start of an MP4 or Matroska stream at any offset, also inside the declared body of an element. It requires the
+ * first element and the type of the second, because frames of JPEG 2000 and AVIF have an {@code ftyp} box too.
+ */
+final class StreamStartFinder {
+    /** @param signature the bytes from {@code offset} to the last one that the finder has consumed */
+    record StreamStart(long offset, ContainerFormat format, ByteBuffer signature) {}
+
+    static final int MAX_SIGNATURE_BYTES = 512;
+
+    private static final long FTYP_MASK = 0xFFFFFF03_FFFFFFFFL;
+    private static final int MIN_FTYP_BYTES = 16;
+    private static final int FREE = 0x66726565;
+
+    private final ByteBuffer signature = ByteBuffer.allocate(MAX_SIGNATURE_BYTES);
+    private ContainerFormat format = ContainerFormat.UNSTRUCTURED;
+    private long lastEightBytes = -1;
+    private long nextOffset;
+
+    /** Consumes {@code bytes}, which start at the stream offset {@code offset}, up to the end of the first signature. */
+    @Nullable
+    StreamStart findStart(ByteBuffer bytes, long offset) {
+        if (offset != nextOffset) {
+            lastEightBytes = -1;
+            signature.clear();
+        }
+        int startIndex = bytes.position();
+        int index = startIndex;
+        long lastBytes = lastEightBytes;
+        boolean isCollecting = signature.position() > 0;
+        boolean isFound = false;
+        while (!isFound && index < bytes.limit()) {
+            byte value = bytes.get(index++);
+            lastBytes = lastBytes << Byte.SIZE | Byte.toUnsignedLong(value);
+            if ((lastBytes & FTYP_MASK) == FragmentedMp4Parser.FTYP && lastBytes >>> Integer.SIZE >= MIN_FTYP_BYTES) {
+                format = ContainerFormat.FRAGMENTED_MP4;
+                signature.clear().putLong(lastBytes);
+                isCollecting = true;
+            } else if ((int) lastBytes == MatroskaParser.EBML) {
+                format = ContainerFormat.MATROSKA;
+                signature.clear().putInt(MatroskaParser.EBML);
+                isCollecting = true;
+            } else if (isCollecting) {
+                isFound = isSignatureComplete(signature.put(value).duplicate().flip(), (int) lastBytes);
+                isCollecting = signature.hasRemaining();
+                if (!isCollecting && !isFound) {
+                    signature.clear();
+                }
+            }
+        }
+        lastEightBytes = lastBytes;
+        nextOffset = offset + index - startIndex;
+        bytes.position(index);
+        if (!isFound) {
+            return null;
+        }
+        var start = new StreamStart(
+                nextOffset - signature.position(), format, signature.duplicate().flip());
+        signature.clear();
+        return start;
+    }
+
+    private boolean isSignatureComplete(ByteBuffer bytes, int lastFourBytes) {
+        if (format == ContainerFormat.FRAGMENTED_MP4) {
+            return bytes.limit() == bytes.getInt(0) + Mp4Box.HEADER_BYTES
+                    && (lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE);
+        }
+        int sizeBytes = MatroskaParser.getVarintBytes(bytes, Integer.BYTES);
+        return lastFourBytes == MatroskaParser.SEGMENT
+                && sizeBytes <= Long.BYTES
+                && bytes.limit() > Integer.BYTES + sizeBytes
+                && bytes.limit() == 2 * Integer.BYTES + sizeBytes + MatroskaParser.readVarint(bytes, Integer.BYTES);
+    }
+}
