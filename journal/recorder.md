@@ -93,11 +93,17 @@ separate ffmpeg processes in all three containers. The price is up to 8 s before
 That stricter match failed for a standby that joined MPEG-TS between two program tables: without them, its first frames all counted
 as key frames. They now count as none.
 
+The exchange was then removed. An independent test lost footage through it in three ways: a gap between two matching key frames, a
+still picture whose key frames begin alike at different times, and audio that the muxer writes after the video of its time. Listing
+the size of each video frame cured the first two, but not the third. Only identical bytes prove that the other recorder has
+everything, and two ffmpeg processes never produce those. A takeover repeats frames again.
+
 ## A full disk, and a socket
 
 A backlog that filled the disk could never be uploaded: deleting a data file needs a new index first, and the failed write ended the
 recorder, also at every restart. Writing the index in place would need two copies and a rule for a damaged one. Instead a backlog
-leaves 64 MiB free, and a failed index write is repeated.
+leaves 64 MiB free, and a failed index write is repeated. That did not help if another program filled the disk, so spool format 2
+has the two copies after all.
 
 `splice` needs a pipe on one side, and a private pipe between the socket and the file dies with the process. So a socket is peeked,
 stored and then consumed, with a marker file for a kill between the last two steps.

@@ -45,6 +45,11 @@ public final class FeedClient {
                                 .setFeedOwner(owner)));
     }
 
+    /** Fences the writer of one file, and does not wait for the recovery. */
+    public CompletableFuture<?> revokeLease(String path) {
+        return client.getMetadata().applyEdit(EditRequest.newBuilder().setRecoverPath(path));
+    }
+
     /** Forgets the stopped feeds at or below {@code path}, and returns their number. */
     public CompletableFuture<Integer> dismissFeeds(String path) {
         return applyEdit(FeedEdit.newBuilder().setName(path).setDismiss(true)).thenApply(FeedResult::getDismissedCount);

@@ -158,7 +158,8 @@ public record RecordingTrial(
             FeedResult feed = getResult(result);
             feeds.add(feed);
             total = total.addCount(feed.frames());
-            if (feed.frames().lostFrames() > 0 || feed.frames().duplicatedFrames() > 0) {
+            if (feed.frames().lostFrames() > 0
+                    || (feed.frames().duplicatedFrames() > 0 && feed.event() != Event.TAKEOVER)) {
                 errors.add("the %s feed with the event %s lost or duplicated frames"
                         .formatted(feed.format(), feed.event()));
             }

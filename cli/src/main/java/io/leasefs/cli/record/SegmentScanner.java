@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link BoundaryScanner} that starts at a segment's checkpoint, and reports offsets of the spool. */
 final class SegmentScanner implements SplitListener {
@@ -25,7 +24,6 @@ final class SegmentScanner implements SplitListener {
     private final long streamStartOffset;
     private final List<EntryPoint> entryPoints = new ArrayList<>();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
-    private @Nullable Map<Long, Long> frameSizesByOffset;
     private long offset;
 
     SegmentScanner(SegmentRecord segment) {
@@ -66,11 +64,6 @@ final class SegmentScanner implements SplitListener {
                 .setOffset(startOffset)
                 .setHeader(scanner.createHeader(lastEntryPoint.getHeader()))
                 .build();
-    }
-
-    /** From now on, adds the size of each frame of the first video stream to {@code sizesByOffset}. */
-    void collectFrameSizes(Map<Long, Long> sizesByOffset) {
-        frameSizesByOffset = sizesByOffset;
     }
 
     /** Declares that the checkpoint is no boundary. */
@@ -117,19 +110,11 @@ final class SegmentScanner implements SplitListener {
         return streamStartOffset + scanner.getBoundary();
     }
 
-    /** Returns -1 if no key frame has been scanned. Only MPEG-TS can start with other frames. */
-    long getFirstKeyFrameOffset() {
-        if (getFormat() == ContainerFormat.FRAGMENTED_MP4 || getFormat() == ContainerFormat.MATROSKA) {
-            return streamStartOffset;
-        }
-        return scanner.getFirstKeyFrameOffset() < 0 ? -1 : streamStartOffset + scanner.getFirstKeyFrameOffset();
-    }
-
     /** Also returns true for data without key frames, and for video whose key frames are not recognized. */
     boolean hasKeyFrame() {
         return switch (getFormat()) {
             case UNSTRUCTURED -> true;
-            case MPEG_TS -> getFirstKeyFrameOffset() >= 0 || scanner.getFrameCount() > MAX_GROUP_FRAME_COUNT;
+            case MPEG_TS -> scanner.getFirstKeyFrameOffset() >= 0 || scanner.getFrameCount() > MAX_GROUP_FRAME_COUNT;
             case FRAGMENTED_MP4, MATROSKA -> scanner.getBoundary() > 0;
         };
     }
@@ -160,12 +145,5 @@ final class SegmentScanner implements SplitListener {
     @Override
     public void replaceBytes(long streamOffset, ByteString replacement) {
         replacementsByOffset.put(streamStartOffset + streamOffset, replacement);
-    }
-
-    @Override
-    public void addFrameBytes(long frameOffset, long byteCount) {
-        if (frameSizesByOffset != null) {
-            frameSizesByOffset.merge(streamStartOffset + frameOffset, byteCount, Long::sum);
-        }
     }
 }

@@ -8,6 +8,7 @@ import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.client.FeedClient;
+import io.leasefs.client.FeedMembership;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.UnauthenticatedException;
@@ -51,7 +52,6 @@ final class SegmentUploader {
     private final FeedClient feeds;
     private final FeedOwner owner;
     private final FileOpener opener;
-    private final FeedHandover handover;
     private final LongConsumer acknowledgementListener;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(COPY_BYTES);
 
@@ -65,7 +65,6 @@ final class SegmentUploader {
                 .setRecorderId(spool.getRecorderId())
                 .build();
         opener = new FileOpener(feeds, owner, names);
-        handover = new FeedHandover(spool, feeds);
     }
 
     static boolean isPermanent(LeaseFsException error) {
@@ -83,17 +82,12 @@ final class SegmentUploader {
         do {
             boolean isClaimed = false;
             try {
-                Mode mode = claim.getMode();
-                if (mode != Mode.RESUME) {
-                    handover.discardInputOfSuccessor();
+                if (claim.getMode() == Mode.TAKE_OVER && !isSeries) {
+                    fenceWriterWithoutSpool();
                 }
-                FeedResult feed = waitForResult(feeds.claimFeed(owner.getName(), claim.build()));
+                waitForResult(feeds.claimFeed(owner.getName(), claim.build()));
                 isClaimed = true;
                 claim.setMode(Mode.RESUME);
-                if (mode == Mode.TAKE_OVER && feed.hasHandover()) {
-                    opener.openFirstFile();
-                    handover.startAfterPredecessor(!feed.getOpenFileIdsList().isEmpty());
-                }
                 uploadUntilDrained();
             } catch (LeaseFsException error) {
                 opener.abortFiles();
@@ -114,17 +108,17 @@ final class SegmentUploader {
         opener.closeFiles();
     }
 
-    /** After the loss of the feed, tells a successor where this recorder's files end. Returns false if there is none. */
-    boolean handOverFeed() throws IOException, InterruptedException {
-        if (!handover.hasSuccessor()) {
-            return false;
+    /** Such a writer has joined a feed with a wildcard if the path has a date or number, so no claim reaches it. */
+    private void fenceWriterWithoutSpool() throws LeaseFsException {
+        try {
+            if (!FeedMembership.deriveFeedName(owner.getName()).equals(owner.getName())) {
+                waitForResult(feeds.revokeLease(owner.getName()));
+            }
+        } catch (LeaseFsException error) {
+            if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.IS_DIRECTORY) {
+                throw error;
+            }
         }
-        Segment segment = spool.waitForSegment(POLL_INTERVAL);
-        if (segment != null) {
-            handover.publishEnd(
-                    segment.record.getFileId() == 0 ? segment.acknowledgedOffset : waitForRecoveredOffset(segment));
-        }
-        return true;
     }
 
     private void uploadUntilDrained() throws IOException, InterruptedException {
@@ -154,7 +148,7 @@ final class SegmentUploader {
                 }
                 FlushTarget target = spool.waitForFlushTarget(segment, POLL_INTERVAL);
                 if (target == null) {
-                    // Fails if the writer has been fenced, so that a successor need not wait for the next flush.
+                    // Fails if the writer has been fenced, so that an idle recorder notices a takeover too.
                     waitForResult(writer.write(buffer.limit(0)));
                     continue;
                 }
@@ -163,7 +157,6 @@ final class SegmentUploader {
                 }
                 copyBytes(segment.acknowledgedOffset, target.offset(), writer);
                 acknowledgementListener.accept(waitForResult(writer.flush()));
-                handover.recordFlush(segment, target.offset());
                 spool.acknowledgeFlush(segment, target);
             }
             // A file that is closed while the index still names it would be uploaded again after a crash.

@@ -43,7 +43,6 @@ final class Spool {
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final ArrayDeque<Long> recentEndOffsets = new ArrayDeque<>();
     private final long restoredEndOffset;
-    private final boolean hasRestoredStream;
     private boolean isInputClosed;
     private boolean isIndexStale;
 
@@ -83,7 +82,6 @@ final class Spool {
         // A killed recorder may have left seconds of input in the page cache.
         log.syncBytes();
         restoredEndOffset = log.getEndOffset();
-        hasRestoredStream = findLiveSegment() != null;
         trySaveIndex();
     }
 
@@ -158,47 +156,6 @@ final class Spool {
 
     synchronized List<Segment> listSegments() {
         return List.copyOf(segments);
-    }
-
-    /** Returns the segments that start in this process's input. */
-    synchronized List<Segment> listNewSegments() {
-        return segments.stream().filter(this::isNew).toList();
-    }
-
-    /** Returns the segments of earlier processes, or none if this process's input may continue the last of them. */
-    synchronized List<Segment> listRestoredSegments() {
-        return hasRestoredStream && !isInputClosed
-                ? List.of()
-                : segments.stream().filter(segment -> !isNew(segment)).toList();
-    }
-
-    private boolean isNew(Segment segment) {
-        return segment.record.getStart().getOffset() >= restoredEndOffset;
-    }
-
-    /** Discards this process's input before {@code entryPoint}. None of it may be in a file. */
-    synchronized void discardNewInputBefore(SpoolPosition entryPoint) throws InterruptedException {
-        for (Segment segment : listNewSegments()) {
-            if (segment.record.hasEndOffset() && segment.record.getEndOffset() <= entryPoint.getOffset()) {
-                removeSegment(segment);
-            } else if (segment.record.getStart().getOffset() < entryPoint.getOffset()) {
-                restartSegment(segment, entryPoint.getOffset(), entryPoint);
-            }
-        }
-    }
-
-    /** Discards the input of {@link #listRestoredSegments} from {@code offset} on, and returns its byte count. */
-    synchronized long discardRestoredInputFrom(long offset) throws InterruptedException {
-        for (Segment segment : listRestoredSegments()) {
-            if (segment.record.getStart().getOffset() >= offset) {
-                segments.remove(segment);
-            } else if (segment.record.getEndOffset() > offset) {
-                segment.flushTargets.removeIf(target -> target.offset() >= offset);
-                endSegment(segment, offset);
-            }
-        }
-        waitUntilIndexSaved();
-        return restoredEndOffset - offset;
     }
 
     /** A backlog leaves space on the disk, because a copy-on-write file system needs some to overwrite the index. */

@@ -4,7 +4,6 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.client.FeedClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.error.LeaseHeldException;
-import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
@@ -99,12 +98,6 @@ final class SpooledFeed {
                     settings.names().isSeries() && !isDrain);
         } catch (LeaseHeldException error) {
             throw new IOException(error.getMessage() + "; --take-over fences it", error);
-        } catch (LeaseLostException error) {
-            if (uploader.handOverFeed()) {
-                // The successor has the rest of this stream, so no restart continues it.
-                splitter.endInput(false);
-            }
-            throw error;
         }
         // Not after a failure: in an outage a close waits for seconds, which would delay a restart.
         client.close();

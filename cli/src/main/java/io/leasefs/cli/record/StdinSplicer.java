@@ -23,6 +23,7 @@ import java.time.Duration;
 final class StdinSplicer {
     private static final int STDIN = 0;
     private static final short POLLIN = 1;
+    private static final short POLLERR = 8;
     private static final int MSG_PEEK = 2;
     private static final int MSG_DONTWAIT = 0x40;
     private static final int O_WRONLY = 1;
@@ -57,13 +58,16 @@ final class StdinSplicer {
 
     /**
      * Fills the start of the direct buffer {@code target} without consuming or waiting, and returns the byte count. It is
-     * below 1 if stdin has no bytes, or is neither a pipe nor a socket.
+     * below 1 if stdin has no bytes, has failed, or is neither a pipe nor a socket.
      */
     static int peekBytes(ByteBuffer target) {
         MemorySegment bytes = MemorySegment.ofBuffer(target);
         try {
             if (!isPipe()) {
-                return (int) (long) RECV.invokeExact(STDIN, bytes, bytes.byteSize(), MSG_DONTWAIT | MSG_PEEK);
+                // recv would clear the error of a socket, so that the read which follows could not report it.
+                return (pollEvents(Duration.ZERO) & POLLERR) != 0
+                        ? 0
+                        : (int) (long) RECV.invokeExact(STDIN, bytes, bytes.byteSize(), MSG_DONTWAIT | MSG_PEEK);
             }
             long byteCount = (long) TEE.invokeExact(STDIN, PEEK_PIPE[1], bytes.byteSize(), SPLICE_F_NONBLOCK);
             return byteCount <= 0 ? 0 : (int) (long) READ.invokeExact(PEEK_PIPE[0], bytes, byteCount);

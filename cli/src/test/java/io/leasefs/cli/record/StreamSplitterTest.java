@@ -17,7 +17,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -244,43 +243,16 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
-    void identifiesKeyFramesInStreamOfAnotherEncoder(String format) throws Exception {
-        Path camera = Files.write(directory.resolve("camera"), Clips.encodeClip(6, H264_AND_AAC + MPEG_TS));
-        String options = " -c:v copy -c:a aac" + format + " -";
-        splitter.addBytes(ByteBuffer.wrap(Clips.runFfmpeg("-i " + camera + " -ss 1.5" + options)));
-        splitter.endInput(false);
-        var samples = new ArrayList<ByteString>();
-        for (FrameGroup group : FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE)) {
-            samples.add(group.takeSample(spool.getLog()));
-        }
-        uploadSpool();
-        restartRecorder();
-        splitter.addBytes(ByteBuffer.wrap(Clips.runFfmpeg("-i " + camera + " -t 5" + options)));
-        List<FrameGroup> groups = FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE);
-
-        assertThat(samples).hasSize(4);
-        for (int index = 0; index < 3; index++) {
-            assertThat(FrameGroup.findGroup(spool.getLog(), groups, samples.get(index)))
-                    .contains(groups.get(index + 2));
-        }
-        assertThat(FrameGroup.findGroup(spool.getLog(), groups.subList(0, 5), samples.getLast()))
-                .isEmpty();
-        assertThat(FrameGroup.findGroup(spool.getLog(), List.of(groups.get(2), groups.get(2)), samples.getFirst()))
-                .isEmpty();
-    }
-
-    @ParameterizedTest
     @ValueSource(ints = {2, 6})
     void findsOnlyTrueKeyFramesInStreamThatIsJoinedBeforeItsTables(int frameIndex) throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -pat_period 0.4 -sdt_period 0.4" + MPEG_TS);
         List<Integer> frameOffsets = Clips.findVideoFrames(clip);
         int startOffset = frameOffsets.get(frameIndex) - 100;
-        splitter.addBytes(ByteBuffer.wrap(clip, startOffset, clip.length - startOffset));
+        splitter.addBytes(ByteBuffer.wrap(clip, startOffset, frameOffsets.get(25) - startOffset));
+        assertThat(splitter.hasNewKeyFrame()).isFalse();
 
-        assertThat(FrameGroup.listGroups(spool.getLog(), spool.listSegments(), Long.MAX_VALUE))
-                .extracting(group -> (int) group.keyFrameOffset() + startOffset)
-                .containsExactly(frameOffsets.get(25), frameOffsets.get(50));
+        splitter.addBytes(ByteBuffer.wrap(clip, frameOffsets.get(25), frameOffsets.get(27) - frameOffsets.get(25)));
+        assertThat(splitter.hasNewKeyFrame()).isTrue();
     }
 
     @Test

@@ -189,7 +189,6 @@ final class FragmentedMp4Parser extends ElementParser {
                 && results.getBoundary() > movieEndOffset) {
             results.addKeyFrame(results.getBoundary(), createHeader(ByteString.EMPTY));
         }
-        fragment.getVideoSamples().forEach(sample -> results.addFrameBytes(boxOffset + sample.offset(), sample.size()));
         if (isFirstOfFragment
                 && !fragment.startsWithKeyFrame()
                 && !movie.emptyMovie().isEmpty()) {

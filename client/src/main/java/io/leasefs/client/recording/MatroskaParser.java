@@ -256,7 +256,6 @@ final class MatroskaParser extends ElementParser {
             return;
         }
         awaitedBlockCount = 0;
-        results.addFrameBytes(blockOffset, getOffset() - blockOffset);
         // The first key frame follows the stream's own header.
         if (isKeyFrame && !fileHeader.isEmpty() && hasVideoBlock) {
             if (isFirstVideoBlockPending && results.getBoundary() <= clusterOffset) {

@@ -48,7 +48,6 @@ final class Multiplex {
     private @Nullable ElementaryStream primaryStream;
 
     private int primaryFrameCountSinceBoundary;
-    private long primaryFrameOffset;
 
     Multiplex(ScanResults results) {
         this.results = results;
@@ -112,7 +111,6 @@ final class Multiplex {
         boolean isPrimary = stream.equals(primaryStream);
         if (isPrimary && event != ElementaryStream.Event.NONE) {
             keyFrameFinder.addPayload(packet);
-            results.addFrameBytes(primaryFrameOffset, packet.getPayloadBytes());
         }
         if (event == ElementaryStream.Event.CONTINUATION || event == ElementaryStream.Event.FRAME_START) {
             stream.refutableOffset = endOffset;
@@ -144,7 +142,6 @@ final class Multiplex {
         }
         if (stream.equals(primaryStream)) {
             results.addFrame();
-            primaryFrameOffset = frameOffset;
             keyFrameFinder.startFrame(stream, packet, layout);
             primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
             if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY

@@ -60,12 +60,6 @@ final class ScanResults {
         frameCount++;
     }
 
-    void addFrameBytes(long frameOffset, long byteCount) {
-        if (listener != null) {
-            listener.addFrameBytes(frameOffset, byteCount);
-        }
-    }
-
     void addKeyFrame(long offset, ByteString header) {
         addKeyFrame(offset, header, false);
     }

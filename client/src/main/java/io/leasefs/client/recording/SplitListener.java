@@ -11,7 +11,4 @@ public interface SplitListener {
      * {@code replacement} has the same size, and is correct with and without a split.
      */
     void replaceBytes(long offset, ByteString replacement);
-
-    /** Receives the size of each frame of the first video stream, in one or several parts. */
-    default void addFrameBytes(long frameOffset, long byteCount) {}
 }

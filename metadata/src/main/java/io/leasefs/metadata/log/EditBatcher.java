@@ -6,7 +6,6 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FeedEdit;
@@ -79,9 +78,7 @@ public final class EditBatcher {
         }
         if (!LogFormat.isSupported(edit, selectFormatVersion())) {
             FeedEdit feedEdit = edit.getClientEdit().getFeed();
-            boolean isOptional = feedEdit.hasJoinFileId()
-                    || feedEdit.hasInterruptedFileId()
-                    || feedEdit.getClaim().getMode() == ClaimFeed.Mode.HAND_OVER;
+            boolean isOptional = feedEdit.hasJoinFileId() || feedEdit.hasInterruptedFileId();
             loop.execute(() -> callback.accept(isOptional ? FEEDS_UNSUPPORTED : UPGRADE_INCOMPLETE));
             return;
         }

@@ -5,7 +5,6 @@ import static io.leasefs.protocol.wire.ErrorCode.LEASE_HELD;
 import static io.leasefs.protocol.wire.ErrorCode.LEASE_LOST;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -16,7 +15,6 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
 import io.leasefs.protocol.wire.FeedResult;
-import io.leasefs.protocol.wire.Handover;
 import io.leasefs.protocol.wire.LeaseGrant;
 import io.leasefs.protocol.wire.RecoveredFile;
 import java.util.List;
@@ -25,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Applies the edits of feeds, and keeps each feed in step with the leases of its files. See {@code feed.proto}. */
 final class FeedEditor implements StateListener {
     private static final int MAX_RECOVERED_FILE_COUNT = 8;
-    private static final int MAX_SAMPLE_BYTES = 4096;
     private static final long NO_RECORDER_ID = 0;
 
     private final FeedTable feeds;
@@ -79,11 +76,8 @@ final class FeedEditor implements StateListener {
                 throw LeaseFsException.create(INVALID_ARGUMENT, "the edit has no known operation");
         }
         FeedRecord feed = getFeed(name);
-        FeedResult.Builder result = FeedResult.newBuilder();
-        if (feed.hasHandover()) {
-            result.setHandover(feed.getHandover());
-        }
-        return result.addAllOpenFileIds(feed.getOpenFileIdsList())
+        return FeedResult.newBuilder()
+                .addAllOpenFileIds(feed.getOpenFileIdsList())
                 .addAllRecoveredFiles(feed.getRecoveredFilesList())
                 .build();
     }
@@ -203,15 +197,8 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() == ClaimFeed.Mode.INSPECT) {
             return;
         }
-        boolean supportsHandover = isVersion5();
-        if (claim.getRecorderId() == NO_RECORDER_ID
-                || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED
-                || (claim.getMode() == ClaimFeed.Mode.HAND_OVER && !supportsHandover)) {
+        if (claim.getRecorderId() == NO_RECORDER_ID || claim.getMode() == ClaimFeed.Mode.UNRECOGNIZED) {
             throw LeaseFsException.create(INVALID_ARGUMENT, "a claim needs a known mode and a nonzero recorder_id");
-        }
-        if (claim.getMode() == ClaimFeed.Mode.HAND_OVER) {
-            addKeyFrameSample(getFeed(name), claim);
-            return;
         }
         if (feeds.findFeed(name) == null) {
             feeds.reserveCapacity(name, timeMillis);
@@ -228,14 +215,6 @@ final class FeedEditor implements StateListener {
         if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
             feed.setChangeTimeMillis(timeMillis);
         }
-        if (claim.getMode() != ClaimFeed.Mode.RESUME && supportsHandover) {
-            feed.clearHandover();
-            if (claim.getMode() == ClaimFeed.Mode.TAKE_OVER
-                    && feed.getRecorderId() != NO_RECORDER_ID
-                    && feed.getRecorderId() != claim.getRecorderId()) {
-                feed.getHandoverBuilder().setPredecessorId(feed.getRecorderId());
-            }
-        }
         feeds.putFeed(recordOwnerChange(feed)
                 .setRecorderId(claim.getRecorderId())
                 .setIsSeries(claim.getIsSeries())
@@ -250,29 +229,6 @@ final class FeedEditor implements StateListener {
 
     private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
         return isVersion5() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
-    }
-
-    private void addKeyFrameSample(FeedRecord feed, ClaimFeed claim) throws LeaseFsException {
-        ByteString sample = claim.getKeyFrameSample();
-        if (sample.size() > MAX_SAMPLE_BYTES) {
-            throw LeaseFsException.create(
-                    INVALID_ARGUMENT,
-                    "key_frame_sample has %d bytes, and the limit is %d",
-                    sample.size(),
-                    MAX_SAMPLE_BYTES);
-        }
-        if (!feed.hasHandover()) {
-            return;
-        }
-        Handover.Builder handover = feed.getHandover().toBuilder();
-        if (claim.getRecorderId() == feed.getRecorderId()
-                && sample.size() >= handover.getSuccessorStart().size()) {
-            handover.setSuccessorStart(sample);
-        } else if (claim.getRecorderId() == handover.getPredecessorId()
-                && sample.size() >= handover.getPredecessorEnd().size()) {
-            handover.setPredecessorEnd(sample);
-        }
-        feeds.putFeed(feed.toBuilder().setHandover(handover).build());
     }
 
     private void joinFeed(String requestedName, long sessionId, long fileId) throws LeaseFsException {
@@ -313,7 +269,6 @@ final class FeedEditor implements StateListener {
                 .setIsSeries(feed.getIsSeries() || isSuccessor)
                 .setChangeTimeMillis(timeMillis)
                 .clearRecorderId()
-                .clearHandover()
                 .clearDeletesEmptyFiles()
                 .clearInterruptedFileId()
                 .build());

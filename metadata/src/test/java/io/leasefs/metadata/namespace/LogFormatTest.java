@@ -3,7 +3,6 @@ package io.leasefs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
@@ -42,9 +41,9 @@ class LogFormatTest {
     @Test
     void version4LacksTheFieldsOfVersion5() {
         Edit.Builder edit = Edit.newBuilder();
-        edit.getClientEditBuilder().getFeedBuilder().getClaimBuilder().setRecorderId(1);
+        edit.getClientEditBuilder().setSessionId(1);
         Edit version4Edit = edit.build();
-        edit.getClientEditBuilder().getFeedBuilder().getClaimBuilder().setKeyFrameSample(ByteString.copyFromUtf8("a"));
+        edit.getClientEditBuilder().getDeclareUploadLengthBuilder();
 
         assertThat(LogFormat.isSupported(version4Edit, LogFormat.VERSION_4)).isTrue();
         assertThat(LogFormat.isSupported(edit.build(), LogFormat.VERSION_4)).isFalse();

@@ -55,6 +55,13 @@ class FrameLossTest {
         for (FeedResult feed : result.feeds()) {
             assertThat(feed.frames().lostFrames()).as(result.formatText()).isZero();
             assertThat(feed.frames().fileCount()).as(result.formatText()).isGreaterThan(2);
+            if (feed.event() == Event.TAKEOVER) {
+                // Both recorders store all that they received, and the standby has joined between two key frames.
+                assertThat(feed.frames().unplayableFileCount())
+                        .as(result.formatText())
+                        .isLessThanOrEqualTo(1);
+                continue;
+            }
             assertThat(feed.frames().unplayableFileCount())
                     .as(result.formatText())
                     .isZero();

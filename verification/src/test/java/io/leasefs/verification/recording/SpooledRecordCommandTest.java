@@ -275,9 +275,7 @@ class SpooledRecordCommandTest {
      */
     @ParameterizedTest
     @CsvSource({"25, 0", "75, 50", "50, 5"})
-    void drainSkipsOnlyFramesThatStandbyHasStored(int gapEndIndex, int gapFrameCount, @TempDir Path standbySpool)
-            throws Exception {
-        boolean hasGap = gapFrameCount > 0;
+    void drainStoresEveryFrameOfSpool(int gapEndIndex, int gapFrameCount, @TempDir Path standbySpool) throws Exception {
         byte[] clip = Clips.encodeClip(10, Clips.H264_AND_AAC + Clips.MPEG_TS);
         Path clipFile = Files.write(standbySpool.resolve("clip"), clip);
         byte[] standbyClip = Clips.runFfmpeg("-i " + clipFile + " -ss 2.5 -c:v copy -c:a aac -f mpegts -");
@@ -293,12 +291,7 @@ class SpooledRecordCommandTest {
         standby.writeInput(Arrays.copyOfRange(standbyClip, frameOffsets.get(gapEndIndex), standbyClip.length));
         recorder.waitForExit().assertFailure("was taken over");
 
-        assertThat(startCommand("--drain")
-                        .waitForExit()
-                        .assertSuccess()
-                        .stderr()
-                        .contains("skipped the last"))
-                .isEqualTo(!hasGap);
+        startCommand("--drain").waitForExit().assertSuccess();
         standby.closeInput();
         standby.waitForExit().assertSuccess();
         var frames = new ArrayList<String>();
@@ -306,9 +299,7 @@ class SpooledRecordCommandTest {
             frames.addAll(Ffmpeg.parseFrames(Ffmpeg.runCommand("-v fatal -i "
                     + Files.write(spool.resolve("clip"), readFile(file)) + " -vsync passthrough -f framecrc -")));
         }
-        assertThat(frames)
-                .containsAll(Clips.decodeFrames("-i " + clipFile))
-                .hasSize(hasGap ? 350 - gapFrameCount : 250);
+        assertThat(frames).containsAll(Clips.decodeFrames("-i " + clipFile)).hasSize(350 - gapFrameCount);
     }
 
     @Test
@@ -336,6 +327,63 @@ class SpooledRecordCommandTest {
             recorder.waitForExit().assertSuccess();
         }
         assertRecorded(roundCount * roundBytes);
+    }
+
+    @Test
+    void failsIfSocketIsReset() throws Exception {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            ProcessBuilder command =
+                    cluster.commands().createProcessBuilder("record", path, "--spool-directory=" + spool);
+            String script = "exec \"$@\" </dev/tcp/127.0.0.1/" + server.getLocalPort();
+            var recorder = new RunningCommand(cluster.commands()
+                    .startProcess(command.command(
+                            Stream.concat(Stream.of("bash", "-c", script, "-"), command.command().stream())
+                                    .toList())));
+            try (Socket socket = server.accept()) {
+                socket.getOutputStream().write(CONTENT.generateBytes(0, 1000));
+                recorder.waitForAcknowledgement(1000);
+                socket.setSoLinger(true, 0);
+            }
+            recorder.waitForExit().assertFailure("cannot read stdin");
+        }
+        assertRecorded(1000);
+    }
+
+    @Test
+    void takesOverNumberedFileFromRecorderWithoutSpool() throws Exception {
+        String numberedPath = directory + "/camera-1.bin";
+        RunningCommand recorder = cluster.commands().startCommand("record", numberedPath);
+        recorder.writeInput(CONTENT.generateBytes(0, 1000));
+        recorder.waitForAcknowledgement(1000);
+
+        cluster.commands()
+                .runWithInput(
+                        CONTENT.generateBytes(1000, 500),
+                        "record",
+                        numberedPath,
+                        "--take-over",
+                        "--spool-directory=" + spool)
+                .assertSuccess();
+        cluster.waitUntilClosed(numberedPath);
+        recorder.writeInput(new byte[1]);
+        recorder.waitForExit().assertFailure("lease lost");
+        assertRecorded(1500);
+    }
+
+    @Test
+    void takeOverThatHoldRefusesFencesNobody() throws Exception {
+        RunningCommand recorder = cluster.commands().startCommand("record", path);
+        recorder.writeInput(CONTENT.generateBytes(0, 1000));
+        recorder.waitForAcknowledgement(1000);
+        cluster.client().placeHold(directory, "evidence");
+
+        cluster.commands()
+                .runWithInput(new byte[1], "record", path, "--take-over")
+                .assertFailure("legal hold");
+        recorder.writeInput(CONTENT.generateBytes(1000, 500));
+        recorder.closeInput();
+        recorder.waitForExit().assertSuccess();
+        assertRecorded(1500);
     }
 
     @Test
