@@ -1,0 +1,12 @@
+# MP4 with key frames inside its fragments never rolled over
+
+- **Found by:** An independent, model-run test of the recorder.
+- **Symptom:** With `-frag_duration` alone there was one file in place of seven. After a kill, the next file repeated
+  everything, or had no `moov` box.
+- **Cause:** Only a fragment that starts with a key frame was an entry point, and only an entry point supplied a header.
+- **Fix:** `Mp4FragmentSplit` gives both files the fragment's `mdat` box, each with a `moof` box for its own frames. A
+  checkpoint that is no entry point takes its header from the parser. `record` says so if a file is due and no key frame
+  comes.
+- **Cost:** One fragment's bytes are stored twice per roll-over. After a kill, the next file repeats less than one fragment.
+- **Test:** `StreamSplitterTest#rollsOverAtKeyFramesInsideFragments`,
+  `repeatsLessThanOneFragmentPerCrashIfKeyFramesAreInsideFragments` and `keepsHeaderOfStreamWithoutSecondKeyFrame`.
