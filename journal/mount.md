@@ -83,6 +83,8 @@ is now 80% of a file's time. Starting the prefetches in groups, so that fewer op
 nothing measurable: three passes on an idle machine then gave 146, 232 and 235 files per second, and `put -r` 408 to 510. The rates of `put -r` and `get -r` include the start
 of a JVM, and the "after" column includes the servers' ahead-of-time cache and other changes of the same period.
 
+The prefetch of statuses was later removed, because [it made opens wrong](bugs/mount-opens-renamed-file.md).
+
 ## All interfaces at `64df95c`
 
 `benchmarks/scripts/measure-interfaces` reads one cached file of 2 GB and 1,000 files of 37 KB over TLS, on an idle machine of 32 cores.

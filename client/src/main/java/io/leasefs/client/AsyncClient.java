@@ -525,7 +525,7 @@ public final class AsyncClient {
                 .openWriter(config.token(), path, edit);
     }
 
-    private ReaderGroup pickReaderGroup() {
+    ReaderGroup pickReaderGroup() {
         return new ReaderGroup(
                 readerGroups.get(Math.floorMod(readerCount.getAndIncrement(), loops.size())), config.token());
     }

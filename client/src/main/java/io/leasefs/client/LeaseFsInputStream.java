@@ -233,6 +233,10 @@ public final class LeaseFsInputStream extends InputStream {
         }
     }
 
+    AsyncReader getReader() {
+        return reader;
+    }
+
     /** Returns the known length, after a wait for the exact one if the range ends beyond a lower bound. */
     private long resolveLength(long offset, long byteCount) throws IOException {
         boolean needsExactLength = !isPrefix && isLengthLowerBound() && byteCount > getKnownLength() - offset;

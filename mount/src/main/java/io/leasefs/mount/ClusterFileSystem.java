@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,35 +25,32 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One directory of a cluster as a read-only file system. The kernel caches the names and attributes of directories
- * and closed files for a second, but every open checks that the path still names its node. A live file has no cache.
+ * One directory of a cluster as a read-only file system. The kernel caches no name, so each step of a path asks the leader, and
+ * everything after the lookup goes by id. It caches the attributes of directories and closed files for a second.
  */
 public final class ClusterFileSystem implements FuseOperations {
     private static final Duration CACHE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** How long a read that can return known bytes waits to learn whether more follow. */
+    private static final Duration OPTIONAL_REFRESH_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration OPTIONAL_READ_TIMEOUT = Duration.ofSeconds(1);
+    private static final int MAX_IDLE_NODE_COUNT = 50_000;
     private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
     private static final Duration PREFETCHED_FILE_TIMEOUT = Duration.ofSeconds(30);
-
-    /** A status, and the {@link System#nanoTime} before it was requested. */
-    private record TimedStatus(FileStatus status, long requestNanos) {
-        Duration getAge() {
-            return Duration.ofNanos(System.nanoTime() - requestNanos);
-        }
-    }
-
-    private record FileContent(long fileId, ByteBuffer firstBytes) {}
 
     private interface ClientCall<T> {
         T callClient() throws IOException;
     }
 
-    private final LeaseFsClient client;
+    private final LeaseFsClient pathClient;
+    private final InodeClient client;
+    private final FilePath rootPath;
+    private final long initialRootId;
     private final long cacheLimitBytes;
     private final boolean servesPrefixes;
-    private final NodeTable nodes;
-    private final Prefetcher<TimedStatus> statuses =
-            new Prefetcher<>(entry -> !entry.isOpen(), CACHE_TIMEOUT, this::fetchStatus);
-    private final Prefetcher<FileContent> contents = new Prefetcher<>(
+    private final NodeTable nodes = new NodeTable(MAX_IDLE_NODE_COUNT);
+    private final Prefetcher<ByteBuffer> contents = new Prefetcher<>(
             entry -> !entry.isDirectory() && !entry.isOpen() && entry.length() <= MAX_PREFETCHED_FILE_BYTES,
             PREFETCHED_FILE_TIMEOUT,
             this::fetchContent);
@@ -58,7 +59,7 @@ public final class ClusterFileSystem implements FuseOperations {
     private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
 
     /**
-     * Serves the directory {@code rootPath}.
+     * Serves whichever directory {@code rootPath} names.
      *
      * @param cacheLimitBytes closed files of up to this length go through the page cache
      * @param servesPrefixes whether a file whose end is unknown ends at its proven length, instead of waiting there
@@ -69,26 +70,28 @@ public final class ClusterFileSystem implements FuseOperations {
         if (!root.isDirectory()) {
             throw new IOException(rootPath + " is not a directory");
         }
-        this.client = client;
+        this.pathClient = client;
+        this.client = new InodeClient(client);
+        this.rootPath = rootPath;
+        this.initialRootId = root.inodeId();
         this.servesPrefixes = servesPrefixes;
         this.cacheLimitBytes = cacheLimitBytes;
-        this.nodes = new NodeTable(root);
+        // An older leader refuses this request, which must fail the command and not each later lookup.
+        this.client.getEntryStatus(root.inodeId(), "");
     }
 
     @Override
     public Attributes lookUpName(long parentNodeId, String name) throws IOException {
-        String path = nodes.getNode(parentNodeId).getChildPath(name);
         if (name.getBytes(UTF_8).length > FilePath.MAX_NAME_BYTES) {
-            throw new ErrnoException(ErrnoException.ENAMETOOLONG, path);
+            throw new ErrnoException(ErrnoException.ENAMETOOLONG, name);
         }
-        // The kernel does not cache the length of a live file, so no program sees a lower bound from here.
-        TimedStatus prefetched = statuses.takeValue(path).orElse(null);
-        if (prefetched != null && !prefetched.status().isOpen()) {
-            return createAttributes(
-                    nodes.recordLookup(prefetched.status()), prefetched.status().length(), prefetched.getAge());
+        long requestNanos = System.nanoTime();
+        long directoryId = translateErrors(ErrnoException.ENOENT, () -> getDirectoryId(parentNodeId));
+        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> getProvenEntryStatus(directoryId, name));
+        if (status.isDirectory()) {
+            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status, requestNanos);
         }
-        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> client.getPrefixStatus(path));
-        return createAttributes(nodes.recordLookup(status), status.length());
+        return createAttributes(nodes.recordLookup(directoryId, status), requestNanos);
     }
 
     @Override
@@ -96,50 +99,40 @@ public final class ClusterFileSystem implements FuseOperations {
         nodes.forgetLookups(nodeId, lookupCount);
     }
 
-    /** A name's own timeout makes the kernel look it up again, so only a live file needs the cluster here. */
+    /** A path is always looked up first, and a descriptor of a closed file keeps its state, so neither needs the cluster here. */
     @Override
-    public Attributes getAttributes(long nodeId) throws IOException {
+    public Attributes getAttributes(long nodeId, KernelFile kernelFile) throws IOException {
+        long requestNanos = System.nanoTime();
+        if (NodeTable.isDirectoryNode(nodeId)) {
+            FileStatus status =
+                    translateErrors(ErrnoException.ESTALE, () -> client.getEntryStatus(getDirectoryId(nodeId), ""));
+            return createAttributes(nodeId, status, requestNanos);
+        }
         Node node = nodes.getNode(nodeId);
-        if (!node.identity.isGrowing()) {
-            return createAttributes(node, node.status.length());
+        if (node.identity.isGrowing()) {
+            long fileId = node.identity.inodeId();
+            FileStatus status = translateErrors(
+                    ErrnoException.ESTALE,
+                    () -> servesPrefixes ? client.getProvenFileStatus(fileId) : client.getFileStatus(fileId));
+            node.updateStatus(status);
+            raiseLengths(node, status, kernelFile);
         }
-        // A stream finds its file after a rename too.
-        for (LeaseFsInputStream input : node.openStreams) {
-            synchronized (input) {
-                if (node.openStreams.contains(input)) {
-                    return createAttributes(node, refreshLength(input));
-                }
-            }
-        }
-        String path = node.status.path();
-        FileStatus status = translateErrors(
-                ErrnoException.ESTALE, () -> servesPrefixes ? client.getPrefixStatus(path) : client.getStatus(path));
-        if (status.inodeId() != node.identity.inodeId()) {
-            throw new ErrnoException(ErrnoException.ESTALE, status.path());
-        }
-        return createAttributes(node, status.length());
+        return createAttributes(node, requestNanos);
     }
 
+    /** The lookup of this open has just found the node, so the open takes effect at that moment, whatever has changed since. */
     @Override
     public FileHandle openFile(long nodeId) throws IOException {
         Node node = nodes.getNode(nodeId);
-        String path = node.status.path();
-        // After ESTALE the kernel looks the name up once more, and must then get its current node.
-        statuses.discardValue(path);
-        Optional<FileContent> content = contents.takeValue(path);
-        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openFile(path));
         Node.Identity identity = node.identity;
-        boolean hasChanged =
-                !identity.isGrowing() && (input.isFileOpen() || input.getKnownLength() != identity.closedLength());
-        if (input.getFileId() != identity.inodeId() || hasChanged) {
+        ByteBuffer firstBytes =
+                contents.takeValue(node.directoryId, identity.inodeId()).orElse(ByteBuffer.allocate(0));
+        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openPrefix(identity.inodeId()));
+        if (!nodes.addStream(node, input)) {
             input.close();
-            throw new ErrnoException(ErrnoException.ESTALE, node.status.path());
+            throw NodeTable.createEvictedError(nodeId);
         }
-        ByteBuffer firstBytes = content.filter(value -> value.fileId() == input.getFileId())
-                .map(FileContent::firstBytes)
-                .orElse(ByteBuffer.allocate(0));
         long handleId = lastHandleId.incrementAndGet();
-        node.openStreams.add(input);
         openFiles.put(handleId, new OpenFile(node, input, firstBytes));
         return new FileHandle(handleId, !identity.isGrowing() && identity.closedLength() <= cacheLimitBytes);
     }
@@ -147,12 +140,12 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public void readFile(long handleId, long offset, ByteBuffer target) throws IOException {
         OpenFile file = requireNonNull(openFiles.get(handleId));
-        LeaseFsInputStream input = file.input;
-        synchronized (input) {
-            // Proven bytes are returned at once, as a short read, while the end of the file is unknown.
-            long neededEndOffset = offset + (input.isLengthLowerBound() ? 1 : target.remaining());
-            boolean mayHaveMore = file.node.identity.isGrowing() && neededEndOffset > input.getKnownLength();
-            long length = mayHaveMore ? refreshLength(input) : input.getKnownLength();
+        Node.Identity identity = file.node.identity;
+        synchronized (file.input) {
+            long length = identity.isGrowing()
+                    ? translateErrors(
+                            ErrnoException.ESTALE, () -> resolveLength(file.input, offset, target.remaining()))
+                    : identity.closedLength();
             if (offset < length) {
                 target.limit((int) Math.min(target.limit(), length - offset));
                 translateErrors(ErrnoException.ESTALE, () -> {
@@ -166,20 +159,17 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public void closeFile(long handleId) {
         OpenFile file = requireNonNull(openFiles.remove(handleId));
-        synchronized (file.input) {
-            file.node.openStreams.remove(file.input);
-            file.input.close();
-        }
+        nodes.removeStream(file.node, file.input);
+        file.input.close();
     }
 
     @Override
-    public long openDirectory(long nodeId) {
-        FileStatus directory = nodes.getNode(nodeId).status;
+    public long openDirectory(long nodeId) throws IOException {
+        long directoryId = translateErrors(ErrnoException.ESTALE, () -> getDirectoryId(nodeId));
         long handleId = lastHandleId.incrementAndGet();
-        openDirectories.put(handleId, new OpenDirectory(client, directory, entries -> {
-            statuses.recordListing(directory.path(), entries);
-            contents.recordListing(directory.path(), entries);
-        }));
+        openDirectories.put(
+                handleId,
+                new OpenDirectory(client, directoryId, entries -> contents.recordListing(directoryId, entries)));
         return handleId;
     }
 
@@ -196,37 +186,103 @@ public final class ClusterFileSystem implements FuseOperations {
         openDirectories.remove(handleId);
     }
 
-    /** A deleted file may have had more bytes than the stream knows of, so its known length is no answer. */
-    private long refreshLength(LeaseFsInputStream input) throws IOException {
-        return servesPrefixes && input.isLengthLowerBound()
-                ? input.getKnownLength()
-                : translateErrors(ErrnoException.ESTALE, input::refreshLength);
+    private long getDirectoryId(long nodeId) throws IOException {
+        if (nodeId != ROOT_NODE_ID) {
+            return NodeTable.toDirectoryId(nodeId);
+        }
+        return rootPath.isRoot()
+                ? initialRootId
+                : pathClient.getPrefixStatus(rootPath.toString()).inodeId();
     }
 
-    private TimedStatus fetchStatus(String path) throws IOException {
-        long requestNanos = System.nanoTime();
-        return new TimedStatus(client.getPrefixStatus(path), requestNanos);
-    }
-
-    private FileContent fetchContent(String path) throws IOException {
-        try (LeaseFsInputStream input = client.openPrefix(path)) {
-            var bytes = new byte[(int) Math.min(input.getKnownLength(), MAX_PREFETCHED_FILE_BYTES)];
-            input.readFully(0, bytes, 0, bytes.length);
-            return new FileContent(input.getFileId(), ByteBuffer.wrap(bytes));
+    /** Does not wait for a recovery, because an open must serve the proven bytes at once. */
+    private FileStatus getProvenEntryStatus(long directoryId, String name) throws IOException {
+        while (true) {
+            FileStatus status = client.getEntryStatus(directoryId, name);
+            try {
+                return status.isOpen() ? client.getProvenFileStatus(status.inodeId()) : status;
+            } catch (NotFoundException _) {
+                // The file was deleted after the first answer, and another may have its name.
+            }
         }
     }
 
-    private static Attributes createAttributes(Node node, long length) {
-        return createAttributes(node, length, Duration.ZERO);
+    /** Passes the length in {@code status} to the streams, and to the kernel if a descriptor can seek to it. */
+    private void raiseLengths(Node node, FileStatus status, KernelFile kernelFile) throws IOException {
+        List<LeaseFsInputStream> inputs = List.copyOf(node.openStreams);
+        // The kernel takes a short read of a mapped page for the end of the file.
+        inputs.forEach(input -> client.raiseKnownLength(input, status));
+        long length = status.length();
+        for (LeaseFsInputStream input : inputs) {
+            if (length <= node.kernelLength.get()) {
+                return;
+            }
+            byte lastByte;
+            try {
+                lastByte = client.readByte(input, length - 1, OPTIONAL_READ_TIMEOUT);
+            } catch (LeaseFsException error) {
+                // A stat must not fail for unreadable content. Any other error may be that of a stream that was just
+                // closed.
+                if (error.getCode() == ErrorCode.TIMEOUT) {
+                    return;
+                }
+                continue;
+            }
+            kernelFile.raiseLength(length, lastByte);
+            node.kernelLength.accumulateAndGet(length, Math::max);
+        }
     }
 
-    private static Attributes createAttributes(Node node, long length, Duration statusAge) {
-        FileStatus status = node.status;
-        Duration cacheTimeout = node.identity.isGrowing()
-                ? Duration.ZERO
-                : Comparators.max(Duration.ZERO, CACHE_TIMEOUT.minus(statusAge));
+    /** Returns the length at which a read of a live file ends. Known bytes are served, as a short read, if the end is unknown. */
+    private long resolveLength(LeaseFsInputStream input, long offset, int byteCount) throws IOException {
+        if (offset >= input.getKnownLength()) {
+            if (servesPrefixes) {
+                client.refreshProvenLength(input);
+            } else {
+                input.refreshLength();
+            }
+        } else if (offset + byteCount > input.getKnownLength() && !input.isLengthLowerBound()) {
+            try {
+                client.refreshProvenLength(input, OPTIONAL_REFRESH_TIMEOUT);
+            } catch (LeaseFsException _) {
+                // The next read starts at the known length, and reports the cause.
+            }
+        }
+        return input.getKnownLength();
+    }
+
+    private ByteBuffer fetchContent(long fileId) throws IOException {
+        try (LeaseFsInputStream input = client.openPrefix(fileId)) {
+            var bytes = new byte[(int) Math.min(input.getKnownLength(), MAX_PREFETCHED_FILE_BYTES)];
+            input.readFully(0, bytes, 0, bytes.length);
+            return ByteBuffer.wrap(bytes);
+        }
+    }
+
+    private static Attributes createAttributes(Node node, long requestNanos) {
+        FileStatus status = node.getStatus();
+        return node.identity.isGrowing()
+                ? new Attributes(
+                        node.id,
+                        status.inodeId(),
+                        false,
+                        status.length(),
+                        status.modificationTimeMillis(),
+                        Duration.ZERO)
+                : createAttributes(node.id, status, requestNanos);
+    }
+
+    /** @param requestNanos the {@link System#nanoTime} before {@code status} was requested */
+    private static Attributes createAttributes(long nodeId, FileStatus status, long requestNanos) {
+        Duration cacheTimeout =
+                Comparators.max(Duration.ZERO, CACHE_TIMEOUT.minusNanos(System.nanoTime() - requestNanos));
         return new Attributes(
-                node.id, status.inodeId(), status.isDirectory(), length, status.modificationTimeMillis(), cacheTimeout);
+                nodeId,
+                status.inodeId(),
+                status.isDirectory(),
+                status.length(),
+                status.modificationTimeMillis(),
+                cacheTimeout);
     }
 
     /** @param absentErrno the errno for a path that no longer names, or never named, what the call expects */

@@ -23,30 +23,30 @@ final class DirectoryScan {
                 new Order(entries, Comparator.comparingLong(FileStatus::inodeId)));
     }
 
-    /** Records an access of {@code path}, and returns the entries that probably follow and were not returned before. */
-    synchronized List<FileStatus> recordAccess(String path) {
+    /** Records an access of {@code inodeId}, and returns the entries that probably follow and were not returned before. */
+    synchronized List<FileStatus> recordAccess(long inodeId) {
         return orders.stream()
-                .flatMap(order -> order.recordAccess(path).stream())
+                .flatMap(order -> order.recordAccess(inodeId).stream())
                 .toList();
     }
 
     private static final class Order {
         private final List<FileStatus> entries;
-        private final Map<String, Integer> indexesByPath;
+        private final Map<Long, Integer> indexesById;
         private int lastIndex = Integer.MAX_VALUE;
         private int runLength;
         private int predictedEndIndex;
 
         Order(List<FileStatus> unsortedEntries, Comparator<FileStatus> comparator) {
             entries = unsortedEntries.stream().sorted(comparator).toList();
-            indexesByPath = IntStream.range(0, entries.size())
+            indexesById = IntStream.range(0, entries.size())
                     .boxed()
-                    .collect(Collectors.toMap(index -> entries.get(index).path(), index -> index));
+                    .collect(Collectors.toMap(index -> entries.get(index).inodeId(), index -> index, Math::min));
         }
 
         /** The prediction starts with one entry after three consecutive accesses, and grows with the length of the run. */
-        List<FileStatus> recordAccess(String path) {
-            Integer index = indexesByPath.get(path);
+        List<FileStatus> recordAccess(long inodeId) {
+            Integer index = indexesById.get(inodeId);
             if (index == null || index == lastIndex) {
                 return List.of();
             }

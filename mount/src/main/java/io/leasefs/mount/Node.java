@@ -4,8 +4,9 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsInputStream;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** A directory, a live file, or a closed file at one length, for as long as the kernel refers to it. */
+/** A live file, or a closed file at one length. */
 final class Node {
     /**
      * What distinguishes nodes. The kernel has one page cache and one length per node, so a file's successor needs
@@ -29,19 +30,32 @@ final class Node {
     final Identity identity;
     final Set<LeaseFsInputStream> openStreams = ConcurrentHashMap.newKeySet();
 
-    /** The latest status, whose path is where the node was last seen. */
-    volatile FileStatus status;
+    /** The directory in which the node was first found. */
+    final long directoryId;
+
+    /** A length that the kernel is known to have. */
+    final AtomicLong kernelLength = new AtomicLong();
 
     /** Guarded by the {@link NodeTable}. */
     long lookupCount;
 
-    Node(long id, FileStatus status) {
+    private FileStatus status;
+
+    Node(long id, long directoryId, FileStatus status) {
         this.id = id;
+        this.directoryId = directoryId;
         this.identity = Identity.fromStatus(status);
         this.status = status;
     }
 
-    String getChildPath(String name) {
-        return (status.path().equals("/") ? "" : status.path()) + "/" + name;
+    synchronized FileStatus getStatus() {
+        return status;
+    }
+
+    /** Ignores a status with a shorter length, which is late or a lower bound: the kernel would truncate the file to it. */
+    synchronized void updateStatus(FileStatus newStatus) {
+        if (newStatus.length() >= status.length()) {
+            status = newStatus;
+        }
     }
 }

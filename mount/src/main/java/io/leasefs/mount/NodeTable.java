@@ -1,40 +1,94 @@
 package io.leasefs.mount;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leasefs.client.FileStatus;
-import io.leasefs.mount.fuse.FuseOperations;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.mount.fuse.ErrnoException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 
-/** The nodes that the kernel knows, with their lookup counts. An id is never reused. Thread-safe. */
+/**
+ * The files that the kernel knows, with their lookup counts. The kernel forgets a node only under memory pressure, so the least
+ * recently used ones without a stream are evicted. A later lookup of such a file yields a new node, because an id is never
+ * reused. Files have even node ids. A directory needs no entry: its odd node id contains its inode id. Thread-safe.
+ */
 final class NodeTable {
+    private final int maxIdleNodeCount;
     private final Map<Long, Node> nodesById = new HashMap<>();
     private final Map<Node.Identity, Node> nodesByIdentity = new HashMap<>();
-    private long nextId = FuseOperations.ROOT_NODE_ID;
+    private final LinkedHashSet<Node> idleNodes = new LinkedHashSet<>();
+    private long lastId;
 
-    NodeTable(FileStatus root) {
-        recordLookup(root);
+    NodeTable(int maxIdleNodeCount) {
+        this.maxIdleNodeCount = maxIdleNodeCount;
     }
 
-    synchronized Node recordLookup(FileStatus status) {
-        Node node = nodesByIdentity.computeIfAbsent(Node.Identity.fromStatus(status), _ -> new Node(nextId++, status));
+    static boolean isDirectoryNode(long nodeId) {
+        return nodeId % 2 == 1;
+    }
+
+    /** Inode ids are positive, so the result is never the id of the root node. */
+    static long toDirectoryNodeId(long directoryId) {
+        return 2 * directoryId + 1;
+    }
+
+    static long toDirectoryId(long nodeId) {
+        return nodeId / 2;
+    }
+
+    static ErrnoException createEvictedError(long nodeId) {
+        return new ErrnoException(ErrnoException.ESTALE, "node " + nodeId + " was evicted");
+    }
+
+    synchronized Node recordLookup(long directoryId, FileStatus status) {
+        Node node = nodesByIdentity.computeIfAbsent(
+                Node.Identity.fromStatus(status), _ -> new Node(lastId += 2, directoryId, status));
         nodesById.put(node.id, node);
-        node.status = status;
+        node.updateStatus(status);
         node.lookupCount++;
+        markUsed(node);
         return node;
     }
 
-    synchronized Node getNode(long id) {
-        return requireNonNull(nodesById.get(id), "the kernel used a node that it has forgotten");
+    synchronized Node getNode(long id) throws ErrnoException {
+        Node node = nodesById.get(id);
+        if (node == null) {
+            throw createEvictedError(id);
+        }
+        return node;
+    }
+
+    /** Keeps {@code node} until {@link #removeStream}. Returns false if it has been evicted. */
+    synchronized boolean addStream(Node node, LeaseFsInputStream input) {
+        idleNodes.remove(node);
+        return nodesById.containsKey(node.id) && node.openStreams.add(input);
+    }
+
+    synchronized void removeStream(Node node, LeaseFsInputStream input) {
+        node.openStreams.remove(input);
+        markUsed(node);
     }
 
     synchronized void forgetLookups(long id, long lookupCount) {
-        Node node = getNode(id);
-        node.lookupCount -= lookupCount;
-        if (node.lookupCount <= 0 && id != FuseOperations.ROOT_NODE_ID) {
-            nodesById.remove(id);
-            nodesByIdentity.remove(node.identity);
+        Node node = nodesById.get(id);
+        if (node != null && (node.lookupCount -= lookupCount) <= 0) {
+            removeNode(node);
         }
+    }
+
+    private void markUsed(Node node) {
+        // A forget can overtake the release of the last handle.
+        if (node.openStreams.isEmpty() && nodesById.containsKey(node.id)) {
+            idleNodes.addLast(node);
+            if (idleNodes.size() > maxIdleNodeCount) {
+                removeNode(idleNodes.getFirst());
+            }
+        }
+    }
+
+    private void removeNode(Node node) {
+        nodesById.remove(node.id);
+        nodesByIdentity.remove(node.identity);
+        idleNodes.remove(node);
     }
 }

@@ -23,7 +23,7 @@ class DirectoryScanTest {
         List<FileStatus> accesses = isInodeOrder ? entries.reversed() : entries;
         var predictions = new ArrayList<FileStatus>();
         for (int index = 0; index < accesses.size(); index++) {
-            predictions.addAll(scan.recordAccess(accesses.get(index).path()));
+            predictions.addAll(scan.recordAccess(accesses.get(index).inodeId()));
             assertThat(3 + predictions.size()).isLessThanOrEqualTo(index + 1 + 16);
         }
         assertThat(predictions).isEqualTo(accesses.subList(3, 100));
@@ -32,7 +32,7 @@ class DirectoryScanTest {
     @Test
     void predictsNothingForScatteredOrRepeatedAccesses() {
         for (int index : List.of(5, 5, 5, 40, 41, 90, 7, 20, 33)) {
-            assertThat(scan.recordAccess(entries.get(index).path())).isEmpty();
+            assertThat(scan.recordAccess(entries.get(index).inodeId())).isEmpty();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.mount;
 
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.testkit.Programs.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,10 +20,13 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -101,6 +105,61 @@ class MountTest {
     }
 
     @Test
+    void openGetsTheSuccessorAfterStatOfTheRenamedFile() throws Exception {
+        writeFile("/rotation/current", new byte[] {0});
+        for (int generation = 1; generation <= 5; generation++) {
+            Files.size(mount.resolve("rotation/current"));
+            client.renamePath("/rotation/current", "/rotation/archive-" + generation, false);
+            writeFile("/rotation/current", new byte[] {(byte) generation});
+            Files.size(mount.resolve("rotation/archive-" + generation));
+
+            assertThat(Files.readAllBytes(mount.resolve("rotation/current"))).containsExactly(generation);
+        }
+    }
+
+    @Test
+    void directoryDescriptorKeepsItsDirectoryAfterRename() throws Exception {
+        writeFile("/days/today/clip", new byte[] {1});
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(mount.resolve("days/today"))) {
+            var directory = (SecureDirectoryStream<Path>) entries;
+            client.renamePath("/days/today", "/days/yesterday", false);
+            writeFile("/days/today/clip", new byte[] {2});
+            writeFile("/days/today/other", new byte[] {2});
+
+            try (InputStream input = Channels.newInputStream(directory.newByteChannel(Path.of("clip"), Set.of()))) {
+                assertThat(input.readAllBytes()).containsExactly(1);
+            }
+            assertThat(directory.iterator()).toIterable().containsExactly(mount.resolve("days/today/clip"));
+            assertThat(Files.readAllBytes(mount.resolve("days/today/clip"))).containsExactly(2);
+        }
+    }
+
+    @Test
+    void mountPointShowsTheCurrentModificationTime() throws Exception {
+        client.setModificationTime("/", 5000);
+        waitUntil("the mount point has the new time", () -> mount.toFile().lastModified() == 5000);
+    }
+
+    @Test
+    void descriptorOfOverwrittenLiveFileReadsToItsEnd() throws Exception {
+        var content = new SeededContent(13);
+        LeaseFsOutputStream output = client.createFile("/overwritten");
+        output.write(content.generateBytes(0, 1000));
+        output.flush();
+        try (FileChannel file = FileChannel.open(mount.resolve("overwritten"))) {
+            output.write(content.generateBytes(1000, 1000));
+            output.flush();
+            client.createFile("/overwritten", CreateOptions.DEFAULT.withOverwrite(true))
+                    .close();
+
+            assertThat(content.verifyStream(Channels.newInputStream(file))).isEqualTo(2000);
+            assertThat(file.size()).isEqualTo(2000);
+        } finally {
+            output.abort();
+        }
+    }
+
+    @Test
     void scanOfDirectoryGetsTheCurrentFilesInsteadOfPrefetchedOnes() throws Exception {
         for (int index = 10; index < 50; index++) {
             writeFile("/scan/" + index, new SeededContent(index).generateBytes(0, 5000));
@@ -131,7 +190,7 @@ class MountTest {
         var content = new SeededContent(12);
         writeFile("/unordered", content.generateBytes(0, 2_000_000));
         try (LeaseFsInputStream input = client.openFile("/unordered")) {
-            var file = new OpenFile(new Node(2, client.getStatus("/unordered")), input, ByteBuffer.allocate(0));
+            var file = new OpenFile(new Node(2, 1, client.getStatus("/unordered")), input, ByteBuffer.allocate(0));
             for (int offset : List.of(0, 300_000, 100_000, 200_000, 250_000, 1_900_000, 50_000)) {
                 ByteBuffer target = ByteBuffer.allocate(100_000);
                 file.readBytes(offset, target);

@@ -29,7 +29,7 @@ final class ResponseValidator {
         return switch (request.getBodyCase()) {
             case OPEN_SESSION -> isValidSession(response.getSession());
             case EDIT -> response.hasEditResult() && isValidEditResult(request.getEdit(), response.getEditResult());
-            case STAT_PATH ->
+            case STAT_PATH, STAT_ENTRY ->
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());

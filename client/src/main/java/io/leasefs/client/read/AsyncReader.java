@@ -3,6 +3,7 @@ package io.leasefs.client.read;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.Protocols;
@@ -11,9 +12,12 @@ import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,10 @@ public final class AsyncReader {
     private final ClientLoop loop;
     private final long fileId;
     private final FileLayout layout;
+
+    /** Where reads end. The layout's length also grows when an extent is located. */
+    private final AtomicLong length;
+
     private final FileFollower follower;
     private final LayoutRenewer renewer;
     private final int replicaRotation;
@@ -39,7 +47,8 @@ public final class AsyncReader {
         this.loop = group.getLoop();
         this.fileId = fileId;
         this.layout = layout;
-        this.follower = new FileFollower(group, fileId, layout);
+        this.length = new AtomicLong(layout.getLength());
+        this.follower = new FileFollower(group, fileId, layout, this::adoptLayoutLength);
         this.renewer = new LayoutRenewer(group, fileId, layout);
         renewer.recordRead(0);
         this.replicaRotation = loop.getEventLoop().getRandom().nextInt(Protocols.REPLICA_COUNT);
@@ -51,7 +60,7 @@ public final class AsyncReader {
 
     /** Returns the greatest length that this reader knows to be visible. */
     public long getLength() {
-        return layout.getLength();
+        return length.get();
     }
 
     /** Returns whether more than {@link #getLength} may have been visible at open. Only a prefix reader starts that way. */
@@ -71,10 +80,21 @@ public final class AsyncReader {
 
     /** Returns the visible length, which includes every flush that completed before this call. */
     public CompletableFuture<Long> refreshLength() {
-        return submit(result -> observeUntil(Math.max(0, getLength() - 1), result, observation -> {
-            isLengthLowerBound &= !observation.isExact();
-            return observation.isExact() ? getLength() : null;
-        }));
+        return refreshLength(group.getOperationTimeout(), FileObserver.Observation::isExact);
+    }
+
+    /**
+     * Like {@link #refreshLength}, but returns a lower bound if the chunk servers prove no more within a second. Fails if
+     * that takes longer than {@code timeout}.
+     */
+    public CompletableFuture<Long> refreshProvenLength(Duration timeout) {
+        return refreshLength(timeout, FileObserver.Observation::isExactOrOverdue);
+    }
+
+    /** Extends the known length to {@code provenLength}, which must be a visible length of this file. */
+    public void raiseLength(long provenLength) {
+        layout.raiseLength(provenLength);
+        length.accumulateAndGet(provenLength, Math::max);
     }
 
     /**
@@ -98,6 +118,20 @@ public final class AsyncReader {
                 continueRead(createCursor(offset, false), offset, target, result);
             }
         });
+    }
+
+    /** Like the method above, but fails after {@code timeout}. */
+    public CompletableFuture<Integer> read(long offset, ByteBuffer target, Duration timeout) {
+        CompletableFuture<Integer> result = read(offset, target);
+        loop.trySubmit(() -> {
+            var deadline = new Deadline(
+                    loop.getEventLoop(),
+                    timeout.toNanos(),
+                    () -> result.completeExceptionally(LeaseFsException.create(
+                            ErrorCode.TIMEOUT, "cannot read file %d at offset %d in time", fileId, offset)));
+            loop.handleResult(result, byteCount -> deadline.cancel(), error -> deadline.cancel());
+        });
+        return result;
     }
 
     /** Returns the extent that holds {@code offset}, which must be below the known length. */
@@ -160,7 +194,7 @@ public final class AsyncReader {
                 result.complete(extent);
             } else {
                 pendingListing = result;
-                observeUntil(offset, result, observation -> layout.findExtent(offset));
+                observeUntil(offset, group.getOperationTimeout(), result, observation -> layout.findExtent(offset));
             }
         };
         if (pendingListing == null || pendingListing.isDone() || layout.findExtent(offset) != null) {
@@ -177,13 +211,28 @@ public final class AsyncReader {
         });
     }
 
+    private CompletableFuture<Long> refreshLength(Duration timeout, Predicate<FileObserver.Observation> isSufficient) {
+        return submit(result -> observeUntil(Math.max(0, getLength() - 1), timeout, result, observation -> {
+            if (!isSufficient.test(observation)) {
+                return null;
+            }
+            long refreshedLength = adoptLayoutLength();
+            isLengthLowerBound &= !observation.isExact();
+            return refreshedLength;
+        }));
+    }
+
+    private long adoptLayoutLength() {
+        return length.accumulateAndGet(layout.getLength(), Math::max);
+    }
+
     private <T> void observeUntil(
-            long offset, CompletableFuture<T> result, Function<FileObserver.Observation, @Nullable T> extractor) {
-        ListChunks.Builder request = ListChunks.newBuilder()
-                .setFileId(fileId)
-                .setOffset(offset)
-                .setMaxChunkCount(ReaderGroup.CHUNK_PAGE_SIZE);
-        FileObserver.observeUntil(group, layout, request, group.getOperationTimeout(), result, extractor);
+            long offset,
+            Duration timeout,
+            CompletableFuture<T> result,
+            Function<FileObserver.Observation, @Nullable T> extractor) {
+        ListChunks.Builder request = group.createListRequest(fileId).setOffset(offset);
+        FileObserver.observeUntil(group, layout, request, timeout, result, extractor);
     }
 
     private void continueRead(

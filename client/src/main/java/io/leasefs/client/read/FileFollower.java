@@ -2,11 +2,11 @@ package io.leasefs.client.read;
 
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Completes waits for new data from the flush points that the heads push. Confined to the group's loop. */
@@ -19,11 +19,14 @@ final class FileFollower implements FileObserver.Listener {
     private final ReaderGroup group;
     private final long fileId;
     private final FileLayout layout;
+    private final LongSupplier lengthPublisher;
     private final List<Waiter> waiters = new ArrayList<>();
     private @Nullable FileObserver observer;
     private long lastWaitNanos;
 
-    FileFollower(ReaderGroup group, long fileId, FileLayout layout) {
+    /** {@code lengthPublisher} extends the reader's length to that of {@code layout}, and returns it. */
+    FileFollower(ReaderGroup group, long fileId, FileLayout layout, LongSupplier lengthPublisher) {
+        this.lengthPublisher = lengthPublisher;
         this.group = group;
         this.fileId = fileId;
         this.layout = layout;
@@ -34,15 +37,13 @@ final class FileFollower implements FileObserver.Listener {
         // observer could not restart during an outage of the leader.
         lastWaitNanos = group.getLoop().getEventLoop().getNanoTime();
         if (layout.getLength() > offset) {
-            result.complete(layout.getLength());
+            result.complete(lengthPublisher.getAsLong());
             return;
         }
         waiters.removeIf(waiter -> waiter.result.isDone());
         waiters.add(new Waiter(offset, getListRequestCount(), result));
         if (observer == null) {
-            ListChunks.Builder request =
-                    ListChunks.newBuilder().setFileId(fileId).setMaxChunkCount(ReaderGroup.CHUNK_PAGE_SIZE);
-            observer = new FileObserver(group, layout, request, this);
+            observer = new FileObserver(group, layout, group.createListRequest(fileId), this);
             observer.startFollowing();
         }
     }
@@ -58,9 +59,11 @@ final class FileFollower implements FileObserver.Listener {
         for (Waiter waiter : List.copyOf(waiters)) {
             // A list that predates the wait may show a close after which an append has become visible.
             boolean isAtEnd = !isFileOpen && waiter.listRequestCount < listRequestCount;
-            if (isAtEnd || layout.getLength() > waiter.offset || waiter.result.isDone()) {
+            if (waiter.result.isDone()) {
                 waiters.remove(waiter);
-                waiter.result.complete(layout.getLength());
+            } else if (isAtEnd || layout.getLength() > waiter.offset) {
+                waiters.remove(waiter);
+                waiter.result.complete(lengthPublisher.getAsLong());
             }
         }
         if (waiters.isEmpty() && (!isFileOpen || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS)) {

@@ -6,6 +6,7 @@ import io.leasefs.protocol.wire.SealedChunk;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ final class FileLayout {
     private final TreeMap<Long, Extent> sealedExtents = new TreeMap<>();
     private final TreeMap<Integer, Extent> openExtents = new TreeMap<>();
     private AccessGrant grant = AccessGrant.getDefaultInstance();
-    private volatile long length;
+    private final AtomicLong length = new AtomicLong();
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
 
@@ -31,7 +32,12 @@ final class FileLayout {
     }
 
     long getLength() {
-        return length;
+        return length.get();
+    }
+
+    /** Adds a length that another observer of the file has proven. */
+    void raiseLength(long provenLength) {
+        length.accumulateAndGet(provenLength, Math::max);
     }
 
     boolean isFileOpen() {
@@ -58,7 +64,7 @@ final class FileLayout {
                         (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
             }
         }
-        length = Math.max(length, provenLength);
+        raiseLength(provenLength);
         modificationTimeMillis = list.getStatus().getModificationTimeMillis();
         isFileOpen = list.getStatus().getIsOpen();
     }

@@ -30,11 +30,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operation {
     private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long PROOF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** @param elapsedNanos the time since the first chunk list arrived */
     record Observation(InodeStatus status, VisibleLength visibleLength, long elapsedNanos) {
         boolean isExact() {
             return visibleLength.isExact();
+        }
+
+        /** Returns whether a caller that accepts a lower bound should stop waiting for the exact length. */
+        boolean isExactOrOverdue() {
+            return isExact() || elapsedNanos >= PROOF_TIMEOUT_NANOS;
+        }
+
+        InodeStatus getVisibleStatus() {
+            return status.toBuilder().setLength(visibleLength.length()).build();
         }
     }
 

@@ -2,7 +2,6 @@ package io.leasefs.client.read;
 
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AccessGrant;
-import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
@@ -75,10 +74,7 @@ final class LayoutRenewer {
         long knownLength = layout.getLength();
         call = group.getMetadata()
                 .callLeader(MetadataRequest.newBuilder()
-                        .setListChunks(ListChunks.newBuilder()
-                                .setFileId(fileId)
-                                .setOffset(readOffset)
-                                .setMaxChunkCount(ReaderGroup.CHUNK_PAGE_SIZE)));
+                        .setListChunks(group.createListRequest(fileId).setOffset(readOffset)));
         group.getLoop()
                 .handleResult(
                         call, response -> layout.addSealedChunks(response.getChunkList(), knownLength), error -> {});

@@ -12,6 +12,8 @@ import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
 public final class ReaderGroup {
@@ -33,6 +35,7 @@ public final class ReaderGroup {
     private final long readAheadBytes;
     private final AdaptiveTimeout demandTimeout;
     private final AdaptiveTimeout readAheadTimeout;
+    private final boolean acceptsReplacedFiles;
 
     public ReaderGroup(
             ClientLoop loop,
@@ -51,12 +54,18 @@ public final class ReaderGroup {
         this.readAheadBytes = readAheadBytes;
         this.demandTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
         this.readAheadTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
+        this.acceptsReplacedFiles = false;
     }
 
     /** Creates a view of {@code parent} whose readers present {@code token}. */
     public ReaderGroup(ReaderGroup parent, Token token) {
+        this(parent, parent.metadata.withToken(token), parent.acceptsReplacedFiles);
+    }
+
+    private ReaderGroup(ReaderGroup parent, MetadataClient metadata, boolean acceptsReplacedFiles) {
         this.loop = parent.loop;
-        this.metadata = parent.metadata.withToken(token);
+        this.metadata = metadata;
+        this.acceptsReplacedFiles = acceptsReplacedFiles;
         this.readAheadBudget = parent.readAheadBudget;
         this.suspects = parent.suspects;
         this.balancer = parent.balancer;
@@ -66,15 +75,55 @@ public final class ReaderGroup {
         this.readAheadTimeout = parent.readAheadTimeout;
     }
 
+    /** Returns a view whose readers continue in a file that another has replaced, for as long as it is in the trash. */
+    public ReaderGroup withReplacedFiles() {
+        return new ReaderGroup(this, metadata, true);
+    }
+
     /**
      * Returns a reader that knows the file's visible length. Any thread may call it.
      *
      * @param acceptsLowerBound whether the reader may know only a lower bound, if the chunk servers prove no more promptly
      */
     public CompletableFuture<AsyncReader> openReader(String path, boolean acceptsLowerBound) {
-
         ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
-        CompletableFuture<AsyncReader> attempt = loop.submit(result -> {
+        CompletableFuture<AsyncReader> attempt = startReader(request, acceptsLowerBound);
+        // The first chunk list determines the file id. If that file is then deleted, another may have replaced it
+        // atomically.
+        CompletableFuture<AsyncReader> reader =
+                attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
+                        ? openReader(path, acceptsLowerBound)
+                        : CompletableFuture.failedFuture(error));
+        reader.whenComplete((ignored, error) -> attempt.cancel(false));
+        return reader;
+    }
+
+    /** Returns a reader of the file with {@code fileId}, which may know only a lower bound. Any thread may call it. */
+    public CompletableFuture<AsyncReader> openReader(long fileId) {
+        return startReader(createListRequest(fileId), true);
+    }
+
+    /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
+    public CompletableFuture<InodeStatus> resolveStatus(long fileId, Duration timeout) {
+        return observeStatus(
+                fileId, timeout, observation -> observation.isExact() ? observation.getVisibleStatus() : null);
+    }
+
+    /** Like {@link #resolveStatus}, but returns a lower bound if the chunk servers prove no more within a second. */
+    public CompletableFuture<ProvenStatus> resolveProvenStatus(long fileId) {
+        return observeStatus(
+                fileId,
+                operationTimeout,
+                observation -> observation.isExactOrOverdue()
+                        ? new ProvenStatus(observation.getVisibleStatus(), !observation.isExact())
+                        : null);
+    }
+
+    /** The status of a file, whose length is a flush point that is certainly visible. */
+    public record ProvenStatus(InodeStatus inode, boolean isLengthLowerBound) {}
+
+    private CompletableFuture<AsyncReader> startReader(ListChunks.Builder request, boolean acceptsLowerBound) {
+        return loop.submit(result -> {
             var layout = new FileLayout();
             FileObserver.observeUntil(
                     this,
@@ -87,35 +136,21 @@ public final class ReaderGroup {
                             ? new AsyncReader(this, observation.status().getInodeId(), layout, !observation.isExact())
                             : null);
         });
-        // The first chunk list determines the file id. If that file is then deleted, another may have replaced it
-        // atomically.
-        CompletableFuture<AsyncReader> reader =
-                attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
-                        ? openReader(path, acceptsLowerBound)
-                        : CompletableFuture.failedFuture(error));
-        reader.whenComplete((ignored, error) -> attempt.cancel(false));
-        return reader;
     }
 
-    /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
-    public CompletableFuture<InodeStatus> resolveStatus(long fileId, Duration timeout) {
-        return loop.submit(result -> {
-            ListChunks.Builder request = ListChunks.newBuilder()
-                    .setFileId(fileId)
-                    .setMaxChunkCount(1)
-                    .setIsStatusOnly(true);
-            FileObserver.observeUntil(
-                    this,
-                    new FileLayout(),
-                    request,
-                    timeout,
-                    result,
-                    observation -> observation.isExact()
-                            ? observation.status().toBuilder()
-                                    .setLength(observation.visibleLength().length())
-                                    .build()
-                            : null);
-        });
+    private <T> CompletableFuture<T> observeStatus(
+            long fileId, Duration timeout, Function<FileObserver.Observation, @Nullable T> extractor) {
+        ListChunks.Builder request =
+                createListRequest(fileId).setMaxChunkCount(1).setIsStatusOnly(true);
+        return loop.submit(
+                result -> FileObserver.observeUntil(this, new FileLayout(), request, timeout, result, extractor));
+    }
+
+    ListChunks.Builder createListRequest(long fileId) {
+        return ListChunks.newBuilder()
+                .setFileId(fileId)
+                .setMaxChunkCount(CHUNK_PAGE_SIZE)
+                .setAcceptsReplaced(acceptsReplacedFiles);
     }
 
     ClientLoop getLoop() {
@@ -138,7 +173,7 @@ public final class ReaderGroup {
         return suspects;
     }
 
-    Duration getOperationTimeout() {
+    public Duration getOperationTimeout() {
         return operationTimeout;
     }
 

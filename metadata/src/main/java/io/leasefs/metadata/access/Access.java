@@ -20,6 +20,15 @@ public sealed interface Access {
     /** The prefixes of the token cover the current path of the file with {@code fileId}, with any permission. */
     record ToFileStatus(long fileId) implements Access {}
 
+    /** The token has the read permission, and covers the current path of a file, or the last path of a replaced one. */
+    record ToReplaceableFile(long fileId) implements Access {}
+
+    /** The token has the read permission, and covers the current path of the directory with {@code directoryId}. */
+    record ToDirectory(long directoryId) implements Access {}
+
+    /** The prefixes of the token cover the current path of the directory with {@code directoryId}, with any permission. */
+    record ToDirectoryStatus(long directoryId) implements Access {}
+
     /** The token opened the session. */
     record ToSession(long sessionId) implements Access {}
 

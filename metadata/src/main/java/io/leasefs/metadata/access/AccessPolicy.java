@@ -5,11 +5,14 @@ import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.RECORD;
 import static io.leasefs.protocol.security.Permission.WRITE;
 
+import io.leasefs.metadata.access.Access.ToDirectory;
+import io.leasefs.metadata.access.Access.ToDirectoryStatus;
 import io.leasefs.metadata.access.Access.ToFile;
 import io.leasefs.metadata.access.Access.ToFileStatus;
 import io.leasefs.metadata.access.Access.ToLease;
 import io.leasefs.metadata.access.Access.ToPath;
 import io.leasefs.metadata.access.Access.ToPathStatus;
+import io.leasefs.metadata.access.Access.ToReplaceableFile;
 import io.leasefs.metadata.access.Access.ToSession;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.EditRequest;
@@ -37,7 +40,13 @@ public final class AccessPolicy {
             case CLOSE_SESSION_ID -> List.of(new ToSession(request.getCloseSessionId()));
             case EDIT -> listEditAccess(request.getEdit());
             case STAT_PATH -> List.of(new ToPathStatus(request.getStatPath()));
-            case LIST -> List.of(new ToPath(READ, request.getList().getPath()));
+            case STAT_ENTRY ->
+                List.of(new ToDirectoryStatus(request.getStatEntry().getDirectoryId()));
+            case LIST ->
+                List.of(
+                        request.getList().hasDirectoryId()
+                                ? new ToDirectory(request.getList().getDirectoryId())
+                                : new ToPath(READ, request.getList().getPath()));
             case LIST_CHUNKS -> List.of(getChunkListAccess(request.getListChunks()));
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
             case RETENTION_PATH -> List.of(new ToPathStatus(request.getRetentionPath()));
@@ -118,6 +127,9 @@ public final class AccessPolicy {
     }
 
     private static Access getChunkListAccess(ListChunks request) {
+        if (request.hasFileId() && request.getAcceptsReplaced()) {
+            return new ToReplaceableFile(request.getFileId());
+        }
         if (request.getIsStatusOnly()) {
             return request.hasFileId() ? new ToFileStatus(request.getFileId()) : new ToPathStatus(request.getPath());
         }

@@ -94,6 +94,20 @@ final class Authorizer {
             }
             case Access.ToPathStatus(String path) -> checkPath(token, path);
             case Access.ToFileStatus(long fileId) -> checkFile(state, token, fileId);
+            case Access.ToReplaceableFile(long fileId) -> {
+                checkPermission(token, Permission.READ);
+                FileInode replaced = state.getNamespace().findReplacedFile(fileId);
+                if (replaced == null) {
+                    checkFile(state, token, fileId);
+                } else if (!token.coversAllPaths() && !token.coversPath(FilePath.parse(replaced.name()))) {
+                    throw createDenial(token, "does not cover file " + fileId);
+                }
+            }
+            case Access.ToDirectory(long directoryId) -> {
+                checkPermission(token, Permission.READ);
+                checkDirectory(state.getNamespace(), token, directoryId);
+            }
+            case Access.ToDirectoryStatus(long directoryId) -> checkDirectory(state.getNamespace(), token, directoryId);
             case Access.ToSession(long sessionId) -> checkSession(state, token, sessionId);
             case Access.ToLease(FileLease lease) ->
                 checkSession(
@@ -129,6 +143,17 @@ final class Authorizer {
         }
     }
 
+    private static void checkDirectory(Namespace namespace, TokenEntry token, long directoryId)
+            throws LeaseFsException {
+        if (token.coversAllPaths()) {
+            return;
+        }
+        FilePath path = findInodePath(namespace, namespace.resolveDirectory(directoryId));
+        if (path == null || !token.coversPath(path)) {
+            throw createDenial(token, "does not cover directory " + directoryId);
+        }
+    }
+
     /** Returns null for a file that is not linked below the root. */
     static @Nullable FilePath findFilePath(MetadataState state, long fileId) throws LeaseFsException {
         Namespace namespace = state.getNamespace();
@@ -136,8 +161,12 @@ final class Authorizer {
         if (file == null) {
             throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", fileId);
         }
+        return findInodePath(namespace, file);
+    }
+
+    private static @Nullable FilePath findInodePath(Namespace namespace, Inode inode) {
         var names = new ArrayDeque<String>();
-        Inode ancestor = file;
+        Inode ancestor = inode;
         for (; ancestor.parentId() > 0; ancestor = namespace.getInode(ancestor.parentId())) {
             names.addFirst(ancestor.name());
         }

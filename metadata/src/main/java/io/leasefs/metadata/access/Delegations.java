@@ -144,7 +144,8 @@ final class Delegations {
                 : request.getListChunks().getFileId();
         boolean isOwnFile = fileId != 0 && fileId == delegation.getFileId();
         checkExpiry(delegation.getExpiryMillis() + (isOwnFile ? MAX_DOWNLOAD_DURATION.toMillis() : 0));
-        if (!isOwnFile && !coversRequest(state, delegation, request, fileId)) {
+        if (request.getListChunks().getAcceptsReplaced()
+                || (!isOwnFile && !coversRequest(state, delegation, request, fileId))) {
             throw LeaseFsException.create(
                     ErrorCode.PERMISSION_DENIED, "permission denied: the signature does not cover this request");
         }

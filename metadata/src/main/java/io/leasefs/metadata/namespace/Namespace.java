@@ -80,6 +80,19 @@ public final class Namespace {
         return file != null && isLive(file) ? file : null;
     }
 
+    /** Returns the file with this id if an overwrite has moved it to the trash, or else null. Its name is its last path. */
+    public @Nullable FileInode findReplacedFile(long fileId) {
+        return trash.isOverwritten(fileId) ? findFile(fileId) : null;
+    }
+
+    /** Returns the directory with this id, unless it is deleted. */
+    public DirectoryInode resolveDirectory(long directoryId) throws LeaseFsException {
+        if (inodes.findInode(directoryId) instanceof DirectoryInode directory && isLive(directory)) {
+            return directory;
+        }
+        throw LeaseFsException.create(NOT_FOUND, "directory %d was deleted", directoryId);
+    }
+
     /** Returns false if {@code inode} or an ancestor is in the trash or awaits reclaiming. */
     public boolean isLive(Inode inode) {
         Inode ancestor = inode;
@@ -496,8 +509,7 @@ public final class Namespace {
         return directory;
     }
 
-    @Nullable
-    Inode findChild(DirectoryInode directory, String name) {
+    public @Nullable Inode findChild(DirectoryInode directory, String name) {
         return inodes.findInode(directory.childIds().findId(name));
     }
 

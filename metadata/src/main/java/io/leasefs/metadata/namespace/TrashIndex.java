@@ -37,6 +37,7 @@ public final class TrashIndex {
     /** These hold acknowledged bytes that nobody has deleted, so they have no weight and are never evicted. */
     private final LongSet suspendedUploadIds = new LongOpenHashSet();
 
+    private final LongSet overwrittenContentIds = new LongOpenHashSet();
     private final TrashUsage deletedInodes =
             new TrashUsage(entry -> entry.cause() == DeletionCause.EXPIRED || suspendedUploadIds.contains(entry.id())
                     ? 0
@@ -124,6 +125,10 @@ public final class TrashIndex {
         return entry != null && entry.cause() == DeletionCause.OVERWRITTEN ? entry.name() : null;
     }
 
+    boolean isOverwritten(long contentId) {
+        return overwrittenContentIds.contains(contentId);
+    }
+
     long getLastEntryId() {
         return entriesById.isEmpty() ? 0 : entriesById.lastLongKey();
     }
@@ -154,6 +159,9 @@ public final class TrashIndex {
         if (isSuspendedUpload) {
             suspendedUploadIds.add(entry.id());
         }
+        if (entry.cause() == DeletionCause.OVERWRITTEN) {
+            overwrittenContentIds.add(entry.contentId());
+        }
         entriesById.put(entry.id(), entry);
         entriesByPath.put(new PathKey(entry.name(), entry.id()), entry);
         if (entry.size().getIsLowerBound()) {
@@ -169,6 +177,7 @@ public final class TrashIndex {
     }
 
     void removeEntry(TrashEntry entry) {
+        overwrittenContentIds.remove(entry.contentId());
         entriesById.remove(entry.id());
         entriesByPath.remove(new PathKey(entry.name(), entry.id()));
         unmeasuredEntryIds.remove(entry.id());

@@ -20,6 +20,7 @@ import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.StatEntry;
 import io.leasefs.protocol.wire.TokenPage;
 import io.leasefs.protocol.wire.TokenRecord;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -50,8 +51,19 @@ final class NamespaceReader {
         return describeInode(namespace.resolvePath(FilePath.parse(path)), false);
     }
 
+    InodeStatus getEntryStatus(StatEntry request) throws LeaseFsException {
+        DirectoryInode directory = namespace.resolveDirectory(request.getDirectoryId());
+        Inode inode = request.getName().isEmpty() ? directory : namespace.findChild(directory, request.getName());
+        if (inode == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "directory %d has no such entry", directory.id());
+        }
+        return describeInode(inode, false);
+    }
+
     DirectoryPage listDirectory(ListDirectory request) throws LeaseFsException {
-        Inode inode = namespace.resolvePath(FilePath.parse(request.getPath()));
+        Inode inode = request.hasDirectoryId()
+                ? namespace.resolveDirectory(request.getDirectoryId())
+                : namespace.resolvePath(FilePath.parse(request.getPath()));
         DirectoryPage.Builder page = DirectoryPage.newBuilder();
         if (!(inode instanceof DirectoryInode directory)) {
             return page.addEntries(describeInode(inode, request.getIncludeHealth()))
@@ -69,12 +81,7 @@ final class NamespaceReader {
     }
 
     ChunkList listChunks(ListChunks request) throws LeaseFsException {
-        FileInode file = request.hasFileId()
-                ? namespace.findLiveFile(request.getFileId())
-                : namespace.resolveFile(FilePath.parse(request.getPath()));
-        if (file == null) {
-            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", request.getFileId());
-        }
+        FileInode file = resolveFile(request);
         SealedExtents extents = file.extents();
         ChunkList.Builder list =
                 ChunkList.newBuilder().setStatus(describeInode(file, false)).setSealedLength(extents.getLength());
@@ -106,6 +113,19 @@ final class NamespaceReader {
             pageBytes += token.getSerializedSize();
         }
         return page.setHasMore(tokens.hasNext()).build();
+    }
+
+    private FileInode resolveFile(ListChunks request) throws LeaseFsException {
+        FileInode file = request.hasFileId()
+                ? namespace.findLiveFile(request.getFileId())
+                : namespace.resolveFile(FilePath.parse(request.getPath()));
+        if (file == null && request.getAcceptsReplaced()) {
+            file = namespace.findReplacedFile(request.getFileId());
+        }
+        if (file == null) {
+            throw LeaseFsException.create(ErrorCode.NOT_FOUND, "file %d was deleted", request.getFileId());
+        }
+        return file;
     }
 
     private OpenChunk describeOpenChunk(FileInode file, AddChunk chunk) {

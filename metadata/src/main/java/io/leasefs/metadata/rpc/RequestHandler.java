@@ -82,6 +82,8 @@ final class RequestHandler {
             case RENEW_SESSION_ID -> renewSession(request.getRenewSessionId(), caller);
             case STAT_PATH ->
                 answerRead(caller, response -> response.setStatus(reader.getStatus(request.getStatPath())));
+            case STAT_ENTRY ->
+                answerRead(caller, response -> response.setStatus(reader.getEntryStatus(request.getStatEntry())));
             case LIST -> answerRead(caller, response -> response.setListing(reader.listDirectory(request.getList())));
             case LIST_CHUNKS ->
                 answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));

@@ -1,6 +1,7 @@
 package io.leasefs.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -32,7 +33,7 @@ final class FuseCallbacks {
     private static final int ENTRY_BYTES = 176;
     private static final int ENTRY_STAT_OFFSET = 16;
     private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
-    private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
+    private static final int BUFFER_VECTOR_BYTES = 64;
 
     private static final MemoryLayout FILE_INFO = ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(3, JAVA_LONG));
     private static final int FILE_FLAGS_OFFSET = 4;
@@ -43,6 +44,7 @@ final class FuseCallbacks {
     private static final MemoryLayout CONNECTION_INFO =
             ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(7, JAVA_INT));
     private static final int CONNECTION_CAPABILITIES_OFFSET = 24;
+    private static final int CHECK_ATTRIBUTES_ON_READ_CAPABILITY = 1 << 12;
     private static final int ASYNC_DIRECT_IO_CAPABILITY = 1 << 15;
 
     private interface Reply {
@@ -55,11 +57,17 @@ final class FuseCallbacks {
     private final UnixSystem user = new UnixSystem();
     private final ThreadLocal<MemorySegment> replyBuffers =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_READ_BYTES, 4096));
+    private volatile long session;
 
     FuseCallbacks(LibFuse library, FuseOperations operations, Consumer<Throwable> errorListener) {
         this.library = library;
         this.operations = operations;
         this.errorListener = errorListener;
+    }
+
+    /** Must be called before the first request. */
+    void setSession(long session) {
+        this.session = session;
     }
 
     /** Returns a {@code fuse_lowlevel_ops}. The kernel refuses every write before it gets here. */
@@ -90,10 +98,13 @@ final class FuseCallbacks {
         }
     }
 
-    /** Keeps the direct reads of a handle in order, because a backward seek discards the client's read-ahead. */
+    /**
+     * Keeps the direct reads of a handle in order, because a backward seek discards the client's read-ahead. Cached pages never
+     * change, so a read needs no current attributes.
+     */
     void initializeConnection(long userData, MemorySegment connection) {
         int capabilities = connection.get(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET);
-        capabilities &= ~ASYNC_DIRECT_IO_CAPABILITY;
+        capabilities &= ~(ASYNC_DIRECT_IO_CAPABILITY | CHECK_ATTRIBUTES_ON_READ_CAPABILITY);
         connection.set(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET, capabilities);
     }
 
@@ -104,7 +115,6 @@ final class FuseCallbacks {
             entry.set(JAVA_LONG, 0, attributes.nodeId());
             fillStat(entry.asSlice(ENTRY_STAT_OFFSET, STAT_BYTES), attributes);
             entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, getTimeoutSeconds(attributes));
-            entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, getTimeoutSeconds(attributes));
             if (library.replyEntry.callWith(request, entry) != 0) {
                 operations.forgetNode(attributes.nodeId(), 1);
             }
@@ -118,11 +128,28 @@ final class FuseCallbacks {
 
     void getAttributes(long request, long nodeId, long fileInfo) {
         answerRequest(request, arena -> {
-            Attributes attributes = operations.getAttributes(nodeId);
+            Attributes attributes = operations.getAttributes(
+                    nodeId, (length, lastByte) -> raiseKernelLength(arena, nodeId, length, lastByte));
             MemorySegment stat = arena.allocate(STAT_BYTES, Long.BYTES);
             fillStat(stat, attributes);
             library.replyAttributes.callWith(request, stat, getTimeoutSeconds(attributes));
         });
+    }
+
+    /** Only a store of bytes raises a length. Unlike a reply, it keeps the padding of mapped pages, so they are dropped too. */
+    private void raiseKernelLength(Arena arena, long nodeId, long length, byte lastByte) throws IOException {
+        MemorySegment buffers = arena.allocate(BUFFER_VECTOR_BYTES, Long.BYTES);
+        buffers.set(JAVA_LONG, 0, 1); // count
+        buffers.set(JAVA_LONG, 24, 1); // buf[0].size
+        buffers.set(ADDRESS, 40, arena.allocateFrom(JAVA_BYTE, lastByte)); // buf[0].mem
+        long result = library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0);
+        if (result == 0) {
+            result = library.invalidateNode.callWith(session, nodeId, 0L, 0L);
+        }
+        if (result != 0) {
+            throw new IOException(
+                    "the kernel refused length %d of node %d with errno %d".formatted(length, nodeId, -result));
+        }
     }
 
     void openFile(long request, long nodeId, MemorySegment fileInfo) {

@@ -16,7 +16,7 @@ public interface FuseOperations {
      * The state of a node.
      *
      * @param inodeNumber what {@code stat} shows, which need not be unique among nodes
-     * @param cacheTimeout how long the kernel may keep these values
+     * @param cacheTimeout how long the kernel may keep these values. It never keeps the name that led to the node.
      */
     record Attributes(
             long nodeId,
@@ -29,6 +29,16 @@ public interface FuseOperations {
     /** An open file. If it {@code isCached}, the kernel keeps its bytes in the page cache, and they must never change. */
     record FileHandle(long handleId, boolean isCached) {}
 
+    /** The kernel's state of one node. */
+    interface KernelFile {
+        /**
+         * Raises the length, and makes the kernel ignore the attributes in its replies to all earlier requests. A reply alone is
+         * not enough: the kernel ignores it if it applied another since the request, even an older one, whose length {@code
+         * lseek} then returns.
+         */
+        void raiseLength(long length, byte lastByte) throws IOException;
+    }
+
     record DirectoryEntry(String name, long inodeNumber, boolean isDirectory) {}
 
     /** Returns the node of a name, and raises its lookup count. */
@@ -37,7 +47,7 @@ public interface FuseOperations {
     /** Lowers a node's lookup count. At zero the kernel no longer uses the node's id. */
     void forgetNode(long nodeId, long lookupCount);
 
-    Attributes getAttributes(long nodeId) throws IOException;
+    Attributes getAttributes(long nodeId, KernelFile kernelFile) throws IOException;
 
     FileHandle openFile(long nodeId) throws IOException;
 

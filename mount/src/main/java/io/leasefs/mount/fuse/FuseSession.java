@@ -42,7 +42,8 @@ public final class FuseSession {
             Path directory, FuseOperations operations, boolean allowsOtherUsers, Consumer<Throwable> errorListener)
             throws IOException {
         var library = new LibFuse();
-        MemorySegment table = new FuseCallbacks(library, operations, errorListener).createOperationTable();
+        var callbacks = new FuseCallbacks(library, operations, errorListener);
+        MemorySegment table = callbacks.createOperationTable();
         String options = "ro,auto_unmount,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
         MemorySegment arguments = createArguments(List.of("leasefs", "-o", options));
         long session = library.createSession.callWith(arguments, table, table.byteSize(), 0L);
@@ -50,6 +51,7 @@ public final class FuseSession {
                 || library.mountSession.callWith(session, Arena.global().allocateFrom(directory.toString())) != 0) {
             throw new IOException("cannot mount on " + directory);
         }
+        callbacks.setSession(session);
         var mounted = new FuseSession(library, session);
         mounted.startThread();
         return mounted;

@@ -47,6 +47,8 @@ final class LibFuse {
     final Function replyOpen;
     final Function replyBytes;
     final Function addDirectoryEntry;
+    final Function storeBytes;
+    final Function invalidateNode;
 
     private final SymbolLookup library;
 
@@ -71,6 +73,10 @@ final class LibFuse {
         replyAttributes = findFunction("fuse_reply_attr", JAVA_INT, JAVA_LONG, ADDRESS, JAVA_DOUBLE);
         replyOpen = findFunction("fuse_reply_open", JAVA_INT, JAVA_LONG, ADDRESS);
         replyBytes = findFunction("fuse_reply_buf", JAVA_INT, JAVA_LONG, ADDRESS, JAVA_LONG);
+        storeBytes = findFunction(
+                "fuse_lowlevel_notify_store", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_INT);
+        invalidateNode =
+                findFunction("fuse_lowlevel_notify_inval_inode", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
         addDirectoryEntry = findFunction(
                 "fuse_add_direntry", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG);
     }

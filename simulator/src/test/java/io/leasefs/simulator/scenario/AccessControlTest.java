@@ -118,6 +118,11 @@ final class AccessControlTest extends ScenarioFixture {
                 "list_chunks { path: OTHER is_status_only: true }",
                 "list_chunks { " + file + " }",
                 "list_chunks { " + file + " is_status_only: true }",
+                "list_chunks { " + file + " accepts_replaced: true }",
+                "stat_entry { directory_id: 1 name: 'cameras' }",
+                "stat_entry { directory_id: %d }"
+                        .formatted(otherRecording.getFile().parentId()),
+                "list { directory_id: %d }".formatted(otherRecording.getFile().parentId()),
                 "allocate { lease " + lease + " }",
                 "report_bad_replica { " + file + " }",
                 "renew_session_id: " + otherSessionId,
@@ -329,6 +334,33 @@ final class AccessControlTest extends ScenarioFixture {
         assertFailure(readers.get("moved").read(0, buffer), PermissionDeniedException.class);
         cluster.waitForResult(readers.get("kept").read(0, buffer));
         assertThat(buffer.array()).isEqualTo(bytes);
+    }
+
+    @Test
+    void replacedFileIsListedOnRequestToTokenThatCoversItsLastPath() throws IOException {
+        String file = "file_id: " + writeFile(OWN_PATH, 10).getFileId();
+        String deletedFile = "file_id: " + writeFile("/cameras/1/deleted", 10).getFileId();
+        writeFile("/replacement", 20);
+        cluster.waitForResult(client.getAsyncClient().renamePath("/replacement", OWN_PATH, true));
+        cluster.waitForResult(client.getAsyncClient().deletePath("/cameras/1/deleted", false));
+        Token token = createToken("own", "/cameras/1", READ);
+        String request = "list_chunks { %s accepts_replaced: true }";
+
+        assertThat(sendRequest(token, request.formatted(file)).getChunkList().getSealedLength())
+                .isEqualTo(10);
+        for (String text : List.of("list_chunks { " + file + " }", request.formatted(deletedFile))) {
+            assertThat(sendRequest(token, text).getFailure().getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+        }
+        for (Token refusedToken :
+                List.of(createToken("other", "/cameras/10", READ), createToken("writer", "/", WRITE))) {
+            assertThat(sendRequest(refusedToken, request.formatted(file))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(PERMISSION_DENIED);
+        }
+        cluster.waitForResult(client.getAsyncClient().emptyTrash("/"));
+        assertThat(sendRequest(token, request.formatted(file)).getFailure().getCode())
+                .isEqualTo(ErrorCode.NOT_FOUND);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.testkit.Programs.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.CreateOptions;
@@ -12,6 +13,8 @@ import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -129,6 +132,40 @@ class MountCommandTest {
     }
 
     @Test
+    void prefixMountFollowsTheProvenLengthThroughPauses() throws Exception {
+        RunningCommand command = startMount(localDirectory, "/", "10MiB", "--prefix");
+        Path file = localDirectory.resolve("prefix");
+        try (LeaseFsOutputStream output = cluster.client().createFile("/prefix")) {
+            output.write(new byte[1000]);
+            output.flush();
+            try (FileChannel earlyFile = FileChannel.open(file)) {
+                FileChannel lateFile;
+                try {
+                    for (LocalNode server : cluster.nodes().getChunkServers()) {
+                        server.pause();
+                    }
+                    assertThat(earlyFile.size()).isLessThanOrEqualTo(1000);
+                    lateFile = FileChannel.open(file);
+                } finally {
+                    for (LocalNode server : cluster.nodes().getChunkServers()) {
+                        server.resume();
+                    }
+                }
+                try (lateFile) {
+                    output.write(new byte[1000]);
+                    output.flush();
+                    output.close();
+                    assertThat(lateFile.read(ByteBuffer.allocate(1000), 1000)).isEqualTo(1000);
+                    assertThat(lateFile.size()).isEqualTo(2000);
+                }
+            }
+        } finally {
+            command.sendSignal("TERM");
+            command.waitForExit();
+        }
+    }
+
+    @Test
     void namesTheCauseIfItCannotMount() throws Exception {
         cluster.writeFile("/plain", new SeededContent(11), 1);
         cluster.commands().runCommand("mount", localDirectory + "/absent").assertFailure("is not a local directory");
@@ -137,9 +174,10 @@ class MountCommandTest {
                 .assertFailure("/plain is not a directory");
     }
 
-    private static RunningCommand startMount(Path directory, String path, String cacheLimit) throws Exception {
-        RunningCommand command = cluster.commands()
-                .startCommand("mount", directory.toString(), "--path", path, "--cache-limit", cacheLimit);
+    private static RunningCommand startMount(Path directory, String path, String cacheLimit, String... options)
+            throws Exception {
+        String[] arguments = {"mount", directory.toString(), "--path", path, "--cache-limit", cacheLimit};
+        RunningCommand command = cluster.commands().startCommand(ObjectArrays.concat(arguments, options, String.class));
         waitUntil("mount has printed a line", () -> command.getErrorText().endsWith("\n"));
         assertThat(command.getErrorText()).contains("is mounted on");
         return command;

@@ -1,0 +1,103 @@
+package io.leasefs.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.leasefs.client.BlockingCalls.waitForResult;
+
+import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.StatEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+
+/**
+ * The blocking operations behind the mount, which addresses files and directories by id. A file that another has replaced
+ * stays readable while it is in the trash. The path of each returned status is only the name of its entry.
+ */
+public final class InodeClient {
+    private final AsyncClient client;
+
+    public InodeClient(LeaseFsClient client) {
+        this.client = client.getAsyncClient();
+    }
+
+    /** Returns an entry of a directory, or the directory itself for an empty name. An open file's length is a lower bound. */
+    public FileStatus getEntryStatus(long directoryId, String name) throws IOException {
+        StatEntry.Builder entry =
+                StatEntry.newBuilder().setDirectoryId(directoryId).setName(name);
+        return createLoggedStatus(
+                callLeader(MetadataRequest.newBuilder().setStatEntry(entry)).getStatus());
+    }
+
+    /** Returns the entries that follow {@code startAfterName}. The lengths of open files are lower bounds. */
+    public ListingPage listDirectoryPage(long directoryId, String startAfterName) throws IOException {
+        ListDirectory.Builder request =
+                ListDirectory.newBuilder().setDirectoryId(directoryId).setStartAfterName(startAfterName);
+        DirectoryPage page =
+                callLeader(MetadataRequest.newBuilder().setList(request)).getListing();
+        return new ListingPage(
+                page.getEntriesList().stream()
+                        .map(InodeClient::createLoggedStatus)
+                        .toList(),
+                page.getHasMore(),
+                true);
+    }
+
+    /** Returns the status of a file with its visible length. */
+    public FileStatus getFileStatus(long fileId) throws IOException {
+        ReaderGroup group = pickReaderGroup();
+        InodeStatus inode = waitForResult(group.resolveStatus(fileId, group.getOperationTimeout()));
+        return FileStatus.fromInode(inode.getName(), inode, false);
+    }
+
+    /** Like {@link #getFileStatus}, but returns a lower bound if the chunk servers prove no more within a second. */
+    public FileStatus getProvenFileStatus(long fileId) throws IOException {
+        ReaderGroup.ProvenStatus status = waitForResult(pickReaderGroup().resolveProvenStatus(fileId));
+        return FileStatus.fromInode(status.inode().getName(), status.inode(), status.isLengthLowerBound());
+    }
+
+    /** Like {@link LeaseFsClient#openPrefix}. */
+    public LeaseFsInputStream openPrefix(long fileId) throws IOException {
+        return new LeaseFsInputStream(waitForResult(pickReaderGroup().openReader(fileId)), true);
+    }
+
+    /** Like {@link LeaseFsInputStream#refreshLength}, but accepts a lower bound as {@link #getProvenFileStatus} does. */
+    public void refreshProvenLength(LeaseFsInputStream input) throws IOException {
+        refreshProvenLength(input, pickReaderGroup().getOperationTimeout());
+    }
+
+    /** Like the method above, but fails after {@code timeout}. */
+    public void refreshProvenLength(LeaseFsInputStream input, Duration timeout) throws IOException {
+        waitForResult(input.getReader().refreshProvenLength(timeout));
+    }
+
+    /** Extends the known length of {@code input} to the length in a status of its file. */
+    public void raiseKnownLength(LeaseFsInputStream input, FileStatus status) {
+        checkArgument(status.inodeId() == input.getFileId(), "status is not that of file %s", input.getFileId());
+        input.getReader().raiseLength(status.length());
+    }
+
+    /** Returns the byte at {@code offset}, which must be below the known length, or fails after {@code timeout}. */
+    public byte readByte(LeaseFsInputStream input, long offset, Duration timeout) throws IOException {
+        ByteBuffer target = ByteBuffer.allocate(1);
+        int byteCount = waitForResult(input.getReader().read(offset, target, timeout));
+        checkArgument(byteCount == 1, "offset %s is not below the known length", offset);
+        return target.get(0);
+    }
+
+    private ReaderGroup pickReaderGroup() {
+        return client.pickReaderGroup().withReplacedFiles();
+    }
+
+    private MetadataResponse callLeader(MetadataRequest.Builder request) throws IOException {
+        return waitForResult(client.getMetadata().callLeader(request));
+    }
+
+    private static FileStatus createLoggedStatus(InodeStatus inode) {
+        return FileStatus.fromInode(inode.getName(), inode, inode.getIsOpen());
+    }
+}
