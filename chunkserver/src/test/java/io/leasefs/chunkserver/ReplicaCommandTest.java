@@ -7,6 +7,7 @@ import static io.leasefs.chunkserver.TestPackets.FILE_ID;
 import static io.leasefs.chunkserver.TestPackets.createProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
 import io.leasefs.chunkserver.ScriptedMetadataServer.ReportStream;
@@ -213,6 +214,19 @@ final class ReplicaCommandTest {
         fixture.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(fixture.head.countReplicaFiles()).isOne();
         assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isNull();
+    }
+
+    @Test
+    void copyFallsBackToTheIpAddressOfItsSource() {
+        fixture.writeSealedChunk(0, 1000);
+        ByteString ipAddress = ByteString.copyFrom(new byte[] {10, 0, 0, 1});
+        CopyReplica.Builder copy = createCopy(0, 1000, fixture.tail);
+        copy.getSourcesBuilder(0).getEndpointBuilder().setIpAddress(ipAddress);
+
+        assertThat(copyReplica(fixture.spare, copy).hasFailure()).isFalse();
+
+        assertThat(fixture.spare.host.getProcess().getFallbackAddresses())
+                .containsEntry(fixture.tail.getEndpoint().getAddress(), ipAddress);
     }
 
     @Test

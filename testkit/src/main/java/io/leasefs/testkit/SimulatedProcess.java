@@ -1,5 +1,6 @@
 package io.leasefs.testkit;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.Connection;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a program on a host: its loops, thread pools, buffers and connections. None survives a crash. */
 public final class SimulatedProcess implements Network {
     private final SimulatedNetwork network;
+    private final Map<String, ByteString> fallbackAddresses = new HashMap<>();
     private final Scheduler scheduler;
     private final SimulatedHost host;
     private final TrackingAllocator allocator = new TrackingAllocator();
@@ -81,6 +83,16 @@ public final class SimulatedProcess implements Network {
             Protocol<Q, R> protocol, String address, EventLoop loop, ConnectionListener<R> listener) {
         return castUnchecked(SimulatedConnection.openConnection(
                 network, this, protocol, network.getHostByAddress(address), loop, castUnchecked(listener)));
+    }
+
+    @Override
+    public void addFallbackAddress(String address, ByteString ipAddress) {
+        fallbackAddresses.put(address, ipAddress);
+    }
+
+    /** The simulated network resolves every name, so it only records these. */
+    public Map<String, ByteString> getFallbackAddresses() {
+        return Map.copyOf(fallbackAddresses);
     }
 
     @Override

@@ -152,7 +152,9 @@ public final class ReplicaManager {
             OpenReplica open = table.findOpenReplica(chunkId);
             boolean matches = command.getPipelineId() == PipelineIds.ANY_REPLICA
                     || (open != null && open.hasPipelineId(command.getPipelineId()));
-            if (replica == null || !matches) {
+            boolean isVoid =
+                    command.hasDiskFailureCount() && command.getDiskFailureCount() != table.getDiskFailureCount();
+            if (replica == null || !matches || isVoid) {
                 table.publishChange(chunkId);
                 return completedFuture(null);
             }
@@ -468,6 +470,7 @@ public final class ReplicaManager {
         if (!volume.isFailed()) {
             return;
         }
+        table.recordDiskFailure();
         Failure failure = createVolumeFailure(volume);
         for (StoredReplica replica : table.listReplicas()) {
             if (volume.holdsReplica(replica)) {

@@ -36,6 +36,7 @@ public final class ReplicaTable {
     private final Set<ChunkId> corruptChunkIds = new TreeSet<>();
     private final List<Consumer<ChunkId>> changeListeners = new ArrayList<>();
     private long sealedDigest;
+    private int diskFailureCount;
 
     /** Adds a listener for every chunk whose report may have changed, or must be sent again. */
     public void addChangeListener(Consumer<ChunkId> listener) {
@@ -61,6 +62,14 @@ public final class ReplicaTable {
     /** Returns the XOR digest of the current sealed replicas. */
     public long getSealedDigest() {
         return sealedDigest;
+    }
+
+    public int getDiskFailureCount() {
+        return diskFailureCount;
+    }
+
+    void recordDiskFailure() {
+        diskFailureCount++;
     }
 
     /** Returns the chunks whose replicas are unsealed, stale, corrupt or duplicates. */

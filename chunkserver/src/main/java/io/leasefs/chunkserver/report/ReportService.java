@@ -104,6 +104,7 @@ public final class ReportService {
         return volumes.describeUsage(pipelineService.getStatistics().getBytesPerSecond())
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .setReplicaCount(table.getReplicaCount())
+                .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())
                 .setDecommissionId(pipelineService.getDecommissionId())
                 .build();

@@ -10,6 +10,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
+import io.leasefs.protocol.wire.CopySource;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class ReplicaCopier {
     final ReadPool readPool;
     final RateLimiter rateLimiter;
 
+    private final Network network;
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
 
     public ReplicaCopier(
@@ -48,6 +50,7 @@ public final class ReplicaCopier {
             GrantVerifier grants,
             long bytesPerSecond) {
         this.loop = loop;
+        this.network = network;
         this.allocator = allocator;
         this.volumes = volumes;
         this.grants = grants;
@@ -70,6 +73,10 @@ public final class ReplicaCopier {
         }
         jobsByCopyId.put(command.getCopyId(), job);
         DiskTasks.handleCompletion(loop, job.result, () -> jobsByCopyId.remove(command.getCopyId()));
+        for (CopySource source : command.getSourcesList()) {
+            network.addFallbackAddress(
+                    source.getEndpoint().getAddress(), source.getEndpoint().getIpAddress());
+        }
         job.startCopy();
         return job.result;
     }

@@ -100,6 +100,8 @@ final class PendingDeletes {
                 : previous.stream() == stream && scope.getNanos() - previous.sentNanos() < RETRY_TIMEOUT_NANOS) {
             return;
         }
+        int diskFailureCount = stream.getServer().getUsage().getDiskFailureCount();
+        command.setDiskFailureCount(diskFailureCount);
         Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
         // A delete for a live file relies on three other replicas that exist now, so it is sent at once.
         if (scope.replicas().isFileDeleted(chunkId.fileId())
@@ -107,7 +109,11 @@ final class PendingDeletes {
                 : scope.commands().addCommand(stream, appender)) {
             deletes.commands.put(
                     chunkId,
-                    new SentDelete(stream, scope.getNanos(), command.getPipelineId() != PipelineIds.ANY_REPLICA));
+                    new SentDelete(
+                            stream,
+                            scope.getNanos(),
+                            diskFailureCount,
+                            command.getPipelineId() != PipelineIds.ANY_REPLICA));
             issuedCount++;
         }
     }
@@ -130,7 +136,7 @@ final class PendingDeletes {
         }
     }
 
-    /** Forgets the commands of closed connections whose effects have been reported, and those of removed servers. */
+    /** Forgets the commands of closed connections whose effects have been reported, those of removed servers, and those that a disk failure has voided. */
     void expireDeletes() {
         deletesByStorageId.values().removeIf(deletes -> {
             long storageId = deletes.stream.getStorageId();
@@ -138,6 +144,13 @@ final class PendingDeletes {
             if (stream == null) {
                 return deletes.commands.isEmpty()
                         || scope.state().getChunkServers().findServer(storageId) == null;
+            }
+            int diskFailureCount = stream.getServer().getUsage().getDiskFailureCount();
+            if (diskFailureCount != deletes.diskFailureCount) {
+                deletes.diskFailureCount = diskFailureCount;
+                deletes.commands
+                        .values()
+                        .removeIf(sent -> sent.stream() == stream && sent.diskFailureCount() != diskFailureCount);
             }
             if (stream != deletes.stream || !scope.isLive(stream)) {
                 deletes.stream = stream;
@@ -150,14 +163,16 @@ final class PendingDeletes {
         });
     }
 
-    private record SentDelete(ReportStream stream, long sentNanos, boolean isConditional) {}
+    private record SentDelete(ReportStream stream, long sentNanos, int diskFailureCount, boolean isConditional) {}
 
     private static final class ServerDeletes {
         final Map<ChunkId, SentDelete> commands = new HashMap<>();
         ReportStream stream;
         long expiryNanos = Long.MAX_VALUE;
+        int diskFailureCount;
 
         ServerDeletes(ReportStream stream) {
+            this.diskFailureCount = stream.getServer().getUsage().getDiskFailureCount();
             this.stream = stream;
         }
     }

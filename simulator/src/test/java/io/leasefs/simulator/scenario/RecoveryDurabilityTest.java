@@ -560,14 +560,6 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         return Arrays.copyOfRange(recording.getWrittenBytes(), offset, offset + PATTERN_BYTES);
     }
 
-    private static SimulatedDisk findDisk(SimulatedChunkServer server, byte[] pattern) {
-        return server.getDisks().stream()
-                .filter(disk -> disk.listFileSizes().keySet().stream()
-                        .anyMatch(path -> Bytes.indexOf(disk.readFile(path), pattern) >= 0))
-                .findFirst()
-                .orElseThrow();
-    }
-
     private static void flipBit(SimulatedChunkServer server, Recording recording, int offset) {
         flipBit(server, getPattern(recording, offset), 0);
     }

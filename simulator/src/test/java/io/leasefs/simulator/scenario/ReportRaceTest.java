@@ -1,6 +1,7 @@
 package io.leasefs.simulator.scenario;
 
 import static io.leasefs.simulator.scenario.Messages.APPEND;
+import static io.leasefs.simulator.scenario.Messages.COPY;
 import static io.leasefs.simulator.scenario.Messages.HELLO;
 import static io.leasefs.simulator.scenario.Messages.REPORT;
 import static io.leasefs.simulator.scenario.Messages.SLICE;
@@ -16,6 +17,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
@@ -26,6 +28,7 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedCredentials;
+import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -127,6 +130,35 @@ class ReportRaceTest extends ScenarioFixture {
         runForSeconds(15);
         assertThat(deletes).isNotEmpty().allMatch(matchDestination(staleServer));
         assertThat(listLocations(0)).hasSameElementsAs(currentServers);
+    }
+
+    @Test
+    void delayedDeleteSparesReplicaWhoseDiskWasOffline() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4).withLayout(2, 4));
+        Recording recording = writeFile(PATH, 1000);
+        ChunkId chunkId = recording.getChunkId(0);
+        SimulatedChunkServer server = cluster.listSealedReplicaHolders(chunkId).getFirst();
+        SimulatedChunkServer otherHolder =
+                cluster.listSealedReplicaHolders(chunkId).getLast();
+        MessageRule heldDelete = network.holdMessages(matchDelete(chunkId).and(matchDestination(server)));
+        runAdminCommand(AdminRequest.newBuilder()
+                .setDecommissionServerName(server.getHost().getName()));
+        waitForMatch(heldDelete);
+
+        SimulatedDisk disk = findDisk(server, recording.getWrittenBytes());
+        disk.setFailed(true);
+        waitUntil(() -> !server.getReportedReplicas().containsKey(chunkId), 10);
+        runAdminCommand(AdminRequest.newBuilder()
+                .setRecommissionServerName(server.getHost().getName()));
+        runAdminCommand(AdminRequest.newBuilder()
+                .setDecommissionServerName(otherHolder.getHost().getName()));
+        disk.setFailed(false);
+        waitUntil(() -> !otherHolder.getReportedReplicas().containsKey(chunkId), 20);
+        network.holdMessages(COPY);
+        heldDelete.removeRule();
+        runForSeconds(2);
+
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).hasSize(3).contains(server);
     }
 
     @Test

@@ -227,6 +227,14 @@ abstract class ScenarioFixture {
         return server.getDisks().getFirst();
     }
 
+    static SimulatedDisk findDisk(SimulatedChunkServer server, byte[] pattern) {
+        return server.getDisks().stream()
+                .filter(disk -> disk.listFileSizes().keySet().stream()
+                        .anyMatch(path -> Bytes.indexOf(disk.readFile(path), pattern) >= 0))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns the path of the file in which {@code server} stores {@code bytes}, synced or not. */
     static Optional<String> findStoredBytes(SimulatedChunkServer server, byte[] bytes) {
         return getDisk(server).listFileSizes().keySet().stream()
