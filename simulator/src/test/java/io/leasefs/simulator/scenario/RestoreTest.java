@@ -70,6 +70,7 @@ class RestoreTest {
         ByteString olderBackup = cluster.takeBackup();
         writeBytes(40 * CHUNK_BYTES);
         ByteString newerBackup = closeAndBackUp();
+        assertThat(cluster.getFile(PATH).extents().getEndOffset(0)).isGreaterThan(1000);
 
         restoreBackup(olderBackup);
         assertThat(client.readFile(PATH)).hasSize(1000);

@@ -1,5 +1,6 @@
 package io.leasefs.testkit.servers;
 
+import io.leasefs.testkit.InvariantViolation;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import com.google.common.collect.ImmutableRangeSet;
@@ -79,7 +80,18 @@ final class DiscardChecker {
         cluster.getNetwork().observeSends(this::recordSend);
     }
 
+    /** A violation is thrown by the next event, because the server's futures would wrap it. */
     void checkDiscard(SimulatedChunkServer server, StoredReplica replica, Progress keptExtent) {
+        try {
+            applyDiscard(server, replica, keptExtent);
+        } catch (InvariantViolation violation) {
+            cluster.getScheduler().schedule(0, () -> {
+                throw violation;
+            });
+        }
+    }
+
+    private void applyDiscard(SimulatedChunkServer server, StoredReplica replica, Progress keptExtent) {
         ChunkId chunkId = replica.getChunkId();
         FileInode file = cluster.getCommittedState().getNamespace().findFile(chunkId.fileId());
         if (file == null) {
