@@ -1,5 +1,6 @@
 package io.leasefs.simulator.scenario;
 
+import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -8,6 +9,7 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -33,7 +35,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(StoreType.class)
 class RestoreTest {
     private static final String PATH = "/recording";
-    private static final int CHUNK_BYTES = ScenarioFixture.CHUNK_BYTES;
+    private static final int CHUNK_BYTES = 150_000;
+    private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withSettings(
+            new MetadataSettings(
+                    CHUNK_BYTES,
+                    SETTINGS.leaseTimeout(),
+                    SETTINGS.deadServerTimeout(),
+                    SETTINGS.partitionHoldTimeout()),
+            ClusterOptions.DEFAULT.chunkServerSettings());
 
     @Parameter
     StoreType storeType;
@@ -133,7 +142,7 @@ class RestoreTest {
 
     /** Restores a backup from before an append while the disks of that append are offline, and appends other bytes. */
     private LostAppend appendAfterRestoreWithOfflineDisks() throws IOException {
-        startCluster(1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withLayout(2, 3));
+        startCluster(1, OPTIONS.withServerCounts(1, 3).withLayout(2, 3));
         setFailed(listDisks(1), true);
         writer = writerClient.createFile(PATH);
         writeBytes(1000);
@@ -197,7 +206,7 @@ class RestoreTest {
     }
 
     private void startRecording(long seed) throws IOException {
-        startCluster(seed, ClusterOptions.DEFAULT);
+        startCluster(seed, OPTIONS);
         writer = writerClient.createFile(PATH);
     }
 

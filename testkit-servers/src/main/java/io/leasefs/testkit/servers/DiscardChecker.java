@@ -1,6 +1,5 @@
 package io.leasefs.testkit.servers;
 
-import io.leasefs.testkit.InvariantViolation;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import com.google.common.collect.ImmutableRangeSet;
@@ -26,6 +25,7 @@ import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.InvariantViolation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
