@@ -12,6 +12,7 @@ import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
 import io.leasefs.chunkserver.ScriptedMetadataServer.ReportStream;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
@@ -214,6 +215,18 @@ final class ReplicaCommandTest {
         fixture.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(fixture.head.countReplicaFiles()).isOne();
         assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isNull();
+    }
+
+    @Test
+    void fenceOfDeletedFileDoesNotOutrankSealedReplica() {
+        fixture.writeChunk(0, 1000);
+        fixture.head.fenceReplica(0, PIPELINE_ID, ChunkVersions.DELETED_FILE_VERSION);
+        assertThat(copyReplica(fixture.head, createCopy(0, 1000, fixture.tail)).hasFailure())
+                .isFalse();
+
+        fixture.head.restartServer();
+
+        assertThat(fixture.head.getReports().getState(0)).isEqualTo(ReplicaState.SEALED);
     }
 
     @Test

@@ -4,6 +4,9 @@ package io.leasefs.protocol;
 public final class ChunkVersions {
     public static final int GENERATION_SHIFT = 32;
 
+    /** The version with which the replicas of a deleted file are fenced. It is above every lease epoch, and of no generation. */
+    public static final long DELETED_FILE_VERSION = Long.MAX_VALUE;
+
     private ChunkVersions() {}
 
     public static int getGeneration(long version) {

@@ -21,7 +21,8 @@ import java.util.Comparator;
  */
 final class Duplicates {
     /** Among loaded replicas, the greatest in this order becomes the primary. A later generation may reuse a chunk's index. */
-    static final Comparator<StoredReplica> PREFERENCE = Comparator.comparingInt(Duplicates::getGeneration)
+    static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
+                    replica -> isOfDeletedFile(replica) ? -1 : getGeneration(replica))
             .thenComparingInt(replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
             .thenComparingLong(StoredReplica::getVersion)
             .thenComparingLong(replica -> getDurable(replica).getEndOffset())
@@ -34,6 +35,10 @@ final class Duplicates {
 
     static int getGeneration(StoredReplica replica) {
         return ChunkVersions.getGeneration(replica.getVersion());
+    }
+
+    static boolean isOfDeletedFile(StoredReplica replica) {
+        return replica.getVersion() == ChunkVersions.DELETED_FILE_VERSION;
     }
 
     static boolean isEmpty(StoredReplica replica) {

@@ -385,7 +385,7 @@ public final class ReplicaManager {
         table.listDuplicates(chunkId).stream()
                 .filter(duplicate ->
                         primary != null && Duplicates.getGeneration(duplicate) != Duplicates.getGeneration(primary))
-                .filter(filter)
+                .filter(duplicate -> !Duplicates.isOfDeletedFile(duplicate) && filter.test(duplicate))
                 .max(Duplicates.PREFERENCE)
                 .ifPresent(duplicate -> {
                     DiskTasks.handleCompletion(loop, makePrimary(duplicate), () -> {});

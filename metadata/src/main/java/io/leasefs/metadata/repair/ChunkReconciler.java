@@ -1,6 +1,7 @@
 package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static io.leasefs.protocol.ChunkVersions.DELETED_FILE_VERSION;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -29,9 +30,6 @@ import java.util.function.BooleanSupplier;
  * chunk is deleted unless three others are confirmed in this term.
  */
 final class ChunkReconciler {
-    /** The version with which the replicas of a deleted file are fenced. It is above every lease epoch. */
-    private static final long DELETED_FILE_VERSION = Long.MAX_VALUE;
-
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
