@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P1 at each deletion and cut of a replica: a deletion of packets needs a command, and three servers must keep every byte
@@ -51,11 +52,14 @@ final class DiscardChecker {
     /** @param pipelineId {@link PipelineIds#SEALED_COPY} for a sealed replica */
     private record ReplicaKey(long storageId, ChunkKey chunk, long pipelineId) {}
 
+    /** A sealed replica has no {@code range}. It claims the logged extent of {@code version}, which a restore can change. */
+    private record Claim(long version, @Nullable Range<Long> range) {}
+
     private record ServerChunk(SimulatedChunkServer server, ChunkId chunkId) {}
 
     private final SimulatedServers cluster;
     private final Map<ChunkKey, Long> writerEpochsByChunk = new HashMap<>();
-    private final Map<Long, Map<ReplicaKey, Range<Long>>> claimsByFileId = new HashMap<>();
+    private final Map<Long, Map<ReplicaKey, Claim>> claimsByFileId = new HashMap<>();
     private final Map<Envelope.StreamKey, ReplicaKey> replicasByStream = new HashMap<>();
     private final Set<ServerChunk> orderedDeletions = new HashSet<>();
 
@@ -119,13 +123,15 @@ final class DiscardChecker {
         if (!sharedClaims.remove(key)) {
             getClaims(file.id()).remove(key);
         }
-        addClaim(new ReplicaKey(key.storageId(), chunk, PipelineIds.SEALED_COPY), keptRange);
+        if (!keptRange.isEmpty()) {
+            addSealedClaim(key.storageId(), file.id(), chunkId.chunkIndex(), replica.getVersion());
+        }
         Long writerEpoch = writerEpochsByChunk.get(chunk);
         if (writerEpoch != null) {
             RangeSet<Long> discardedRanges =
                     TreeRangeSet.create(findListedRanges(file, writerEpoch).subRangeSet(heldRange));
             discardedRanges.remove(keptRange);
-            discardedRanges.removeAll(findRedundantRanges(file.id(), writerEpoch));
+            discardedRanges.removeAll(findRedundantRanges(file, writerEpoch));
             checkInvariant(
                     discardedRanges.isEmpty(),
                     NAME,
@@ -151,13 +157,17 @@ final class DiscardChecker {
         return ranges;
     }
 
-    private RangeSet<Long> findRedundantRanges(long fileId, long writerEpoch) {
+    private RangeSet<Long> findRedundantRanges(FileInode file, long writerEpoch) {
         Map<Long, RangeSet<Long>> rangesByStorageId = new HashMap<>();
-        getClaims(fileId).forEach((key, range) -> {
+        getClaims(file.id()).forEach((key, claim) -> {
             if (hasWriter(key.chunk(), writerEpoch)) {
                 rangesByStorageId
                         .computeIfAbsent(key.storageId(), _ -> TreeRangeSet.create())
-                        .add(range);
+                        .add(
+                                claim.range() != null
+                                        ? claim.range()
+                                        : getLoggedRange(
+                                                file, key.chunk().chunkId().chunkIndex(), claim.version()));
             }
         });
         // Element i holds the offsets that more than i servers claim.
@@ -230,21 +240,23 @@ final class DiscardChecker {
     }
 
     private void addSealedClaim(long storageId, long fileId, int chunkIndex, long version) {
-        FileInode file = cluster.getCommittedState().getNamespace().findFile(fileId);
-        if (file != null) {
-            addClaim(
-                    new ReplicaKey(storageId, new ChunkKey(fileId, chunkIndex, version), PipelineIds.SEALED_COPY),
-                    getLoggedRange(file, chunkIndex, version));
-        }
+        getClaims(fileId)
+                .put(
+                        new ReplicaKey(storageId, new ChunkKey(fileId, chunkIndex, version), PipelineIds.SEALED_COPY),
+                        new Claim(version, null));
     }
 
     private void addClaim(ReplicaKey key, Range<Long> range) {
         if (!range.isEmpty()) {
-            getClaims(key.chunk().chunkId().fileId()).merge(key, range, Range::span);
+            getClaims(key.chunk().chunkId().fileId())
+                    .compute(
+                            key,
+                            (_, claim) -> new Claim(
+                                    0, claim == null || claim.range() == null ? range : range.span(claim.range())));
         }
     }
 
-    private Map<ReplicaKey, Range<Long>> getClaims(long fileId) {
+    private Map<ReplicaKey, Claim> getClaims(long fileId) {
         return claimsByFileId.computeIfAbsent(fileId, _ -> new HashMap<>());
     }
 
