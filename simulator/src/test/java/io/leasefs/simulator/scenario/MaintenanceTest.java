@@ -9,6 +9,7 @@ import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
 import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -56,6 +57,22 @@ class MaintenanceTest extends ScenarioFixture {
         }
         assertThat(getStorage().getIssuedCopyCount()).isZero();
         assertThat(getLeaderStatus().getAlertsList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("a leader that is elected during a maintenance repairs nothing until the domain returns")
+    void repairsAfterFailoverDuringMaintenance() throws IOException {
+        Recording recording = writeFile(PATH, 1000);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(0));
+        startMaintenance(holders.getFirst().getFailureDomain(), 600);
+        listServers(holders.getFirst().getFailureDomain()).forEach(SimulatedNode::crashProcess);
+        cluster.crashLeader();
+
+        holders.getLast().replaceDisks(holders.getLast().getDisks());
+        holders.getLast().startProcess();
+        runForSeconds(2 * DEAD_SECONDS);
+
+        assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0))).hasSize(2);
     }
 
     @Test

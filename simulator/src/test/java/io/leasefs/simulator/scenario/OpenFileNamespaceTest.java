@@ -11,6 +11,7 @@ import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedLogMember;
@@ -84,6 +85,17 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         waitForElement(lateEdits);
         assertThat(lateEdits).allMatch(MetadataResponse::hasFailure);
         assertWriterFailsAndFileStaysDeleted(recording);
+    }
+
+    @Test
+    @ExpectedFailure("the writer of a deleted file has flushes acknowledged until its chunks are fenced")
+    void flushFailsOnceDeleteHasReturned() throws IOException {
+        Recording recording = startRecording(1000);
+        network.holdMessages(Messages.FENCE);
+
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
     }
 
     private void assertWriterFailsAndFileStaysDeleted(Recording recording) {

@@ -14,7 +14,10 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
@@ -87,6 +90,39 @@ class RestoreTest {
         restoreBackup(newerBackup);
 
         assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void deletionOfUnknownReplicasSparesTheLastSourceOfAChunk() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        writeBytes(CHUNK_BYTES / 2);
+        runForSeconds(3);
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        SimulatedChunkServer staleServer = cluster.getPipeline(PATH).getLast();
+        writerClient.crashProcess();
+        staleServer.crashProcess();
+        assertThat(cluster.createClient().recoverLease(PATH)).isEqualTo(1000);
+        runForSeconds(2 * SETTINGS.deadServerTimeout().toSeconds());
+        restoreBackup(cluster.takeBackup());
+        client.appendFile(PATH).closeFile();
+        cluster.getNetwork().holdMessages(Envelope.matchMessage(ReadRequest.class, _ -> true));
+        for (SimulatedChunkServer holder : cluster.listSealedReplicaHolders(chunkId)) {
+            holder.replaceDisks(holder.getDisks());
+            holder.startProcess();
+        }
+        staleServer.startProcess();
+        runForSeconds(10);
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isPositive();
+
+        runAdminCommand(AdminRequest.newBuilder().setDeleteUnknownReplicas(Empty.getDefaultInstance()));
+        runForSeconds(10);
+        cluster.getNetwork().removeRules();
+
+        assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(writtenBytes, 1000));
+        cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
+        runForSeconds(30);
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isZero();
     }
 
     @Test
