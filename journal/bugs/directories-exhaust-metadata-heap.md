@@ -5,11 +5,11 @@ again at each restart.
 
 **Cause.** One edit creates up to 2,048 directories, and nothing limited the namespace.
 
-**Fix.** `InodeTable` keeps an estimate of its heap. `NamespaceBudget` refuses growth at 60% of the leader's heap, and chunks at 70%,
-with the alert `namespace_full`. It counts the edits in flight at their worst case, because one connection can have 4,096 of them.
+**Fix.** `InodeTable` keeps an estimate of its heap. `NamespaceBudget` raises `namespace_full` at 60% of the leader's heap, and then gives each token
+1/64 of the rest up to 70%. A first fix refused every token at 60%, so the runaway client stopped the other cameras' roll-overs. It counts the edits in flight at their worst case, because one connection can have 4,096 of them.
 The leader refuses before it logs, so members never differ, and a larger stored state still loads. The manual's sizing rule stays below the limit.
 
-**Not covered.** A token can still fill the namespace, as it can the disks. The recorded responses of sessions are not counted, and
+**Not covered.** The recorded responses of sessions are not counted, and
 deleting files with very long paths adds trash entries beyond the limit.
 
 **Tests.** `NamespaceLimitTest` runs a server with 256 MiB, and failed before. `NamespaceBudgetTest` covers the edits in flight.

@@ -1,15 +1,18 @@
 package io.leasefs.metadata.rpc;
 
 import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -20,15 +23,20 @@ final class NamespaceBudget {
     private static final long RESERVED_HEAP_BYTES = 128 << 20;
     private static final double NAME_LIMIT_FRACTION = 0.6;
 
-    /** Open recordings get chunks for longer than new names are accepted. */
-    private static final double CHUNK_LIMIT_FRACTION = 0.7;
+    /** Beyond the name limit, open recordings still get chunks up to this one, and each token gets a share of the difference. */
+    private static final double HARD_LIMIT_FRACTION = 0.7;
+
+    private static final int SHARE_COUNT = 64;
 
     private static final String REMEDY =
             "Delete files or directories with `leasefs rm --permanent` or `leasefs trash empty`, or give every metadata server a larger heap.";
 
     private final Namespace namespace;
     private final long nameLimitBytes;
-    private final long chunkLimitBytes;
+    private final long hardLimitBytes;
+
+    /** What each token has added since the namespace reached its name limit. One runaway client must not stop the others. */
+    private final Object2LongOpenHashMap<ByteString> addedBytesByTokenHash = new Object2LongOpenHashMap<>();
 
     /** An upper bound for the growth by the admitted edits that have not been answered. */
     private long pendingBytes;
@@ -37,7 +45,7 @@ final class NamespaceBudget {
         this.namespace = namespace;
         long usableBytes = Math.max(maxHeapBytes / 2, maxHeapBytes - RESERVED_HEAP_BYTES);
         nameLimitBytes = (long) (NAME_LIMIT_FRACTION * usableBytes);
-        chunkLimitBytes = (long) (CHUNK_LIMIT_FRACTION * usableBytes);
+        hardLimitBytes = (long) (HARD_LIMIT_FRACTION * usableBytes);
     }
 
     /** Answers {@code request} with a refusal, or passes {@code handler} the callback that must get its response. */
@@ -46,13 +54,18 @@ final class NamespaceBudget {
             Consumer<MetadataResponse> callback,
             Consumer<Consumer<MetadataResponse>> handler) {
         long growthBytes = estimateGrowthBytes(request.getEdit());
-        long limitBytes = request.hasAllocate() ? chunkLimitBytes : nameLimitBytes;
+        long usedBytes = namespace.getEstimatedHeapBytes();
+        long limitBytes = usedBytes < nameLimitBytes ? nameLimitBytes : hardLimitBytes;
+        if (usedBytes < nameLimitBytes) {
+            addedBytesByTokenHash.clear();
+        }
         if (growthBytes == 0 && !request.hasAllocate()) {
             handler.accept(callback);
-        } else if (namespace.getEstimatedHeapBytes() >= limitBytes) {
+        } else if (usedBytes >= hardLimitBytes
+                || (usedBytes >= nameLimitBytes && growthBytes > 0 && !tryUseShare(request, growthBytes))) {
             callback.accept(Responses.wrapFailure(
                     LeaseFsException.createFailure(ErrorCode.NO_SPACE, "%s. %s", describeUsage(), REMEDY)));
-        } else if (growthBytes > 0 && namespace.getEstimatedHeapBytes() + pendingBytes >= limitBytes) {
+        } else if (growthBytes > 0 && usedBytes + pendingBytes >= limitBytes) {
             callback.accept(Responses.OVERLOADED);
         } else {
             pendingBytes += growthBytes;
@@ -63,10 +76,15 @@ final class NamespaceBudget {
         }
     }
 
+    private boolean tryUseShare(MetadataRequest request, long growthBytes) {
+        return addedBytesByTokenHash.addTo(Token.computeHash(request.getToken()), growthBytes)
+                < (hardLimitBytes - nameLimitBytes) / SHARE_COUNT;
+    }
+
     void addAlerts(ClusterStatus.Builder status) {
         if (namespace.getEstimatedHeapBytes() >= nameLimitBytes) {
-            status.addAlerts(
-                    Alerts.createAlert("namespace_full", "No file can be created: " + describeUsage() + ".", REMEDY));
+            status.addAlerts(Alerts.createAlert(
+                    "namespace_full", "Tokens can create only a few more files: " + describeUsage() + ".", REMEDY));
         }
     }
 

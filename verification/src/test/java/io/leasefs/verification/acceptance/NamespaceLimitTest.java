@@ -8,9 +8,12 @@ import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.error.NoSpaceException;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.Alert;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +35,8 @@ class NamespaceLimitTest {
                     })
                     .isInstanceOf(NoSpaceException.class)
                     .hasMessageContaining("heap");
+            client.withToken(client.createToken("camera", Set.of(Permission.RECORD), List.of("/")))
+                    .createDirectory("/other", false);
             LocalCluster.killNodes(cluster.nodes().getMetadataServers());
             cluster.nodes().start();
             assertThat(client.getClusterStatus().getAlertsList())
