@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
 import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +28,16 @@ final class AgingBenchmarkTest {
         assertThat(periods.getLast().flushWaits().p99Millis())
                 .isLessThan(1.25 * periods.getFirst().flushWaits().p99Millis());
         assertThat(periods.getLast().writeAmplification()).isBetween(1.0, maxAmplification);
+    }
+
+    @Test
+    @ExpectedFailure("a full disk refuses flushes if one retention period changes to deletions in a random order")
+    void refusesNoFlushWhenDeletionsBecomeRandom() throws IOException {
+        List<Period> periods = new AgingBenchmark(
+                        DeletionPattern.SHIFTING, 0.88, 10_000_000_000L, 8 << 20, 4, CompactionMode.LAZY, false, 1)
+                .runBenchmark()
+                .periods();
+
+        assertThat(periods).allMatch(period -> period.refusedFlushCount() == 0);
     }
 }
