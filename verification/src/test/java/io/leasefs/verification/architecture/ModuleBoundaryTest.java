@@ -38,6 +38,7 @@ class ModuleBoundaryTest {
                     "protocol\\.(transport|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|audit\\.(AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",
+                    "chunkserver\\.volume\\.DirectoryProbe",
                     "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
             + ")([.$].*)?");
 
