@@ -127,11 +127,17 @@ public final class ImageReader {
         }
     }
 
-    /** No checksum covers the version, and one flipped bit turns a known version into another. */
+    /** No checksum covers the version field, so it is damaged unless the header confirms it. */
     private void checkVersion(ImageHeader header) throws IOException {
-        if (version != ImageFormat.getVersion(header)) {
-            throw new IOException("image has format version %d, but the header of version %d"
-                    .formatted(version, ImageFormat.getVersion(header)));
+        int headerVersion = ImageFormat.getVersion(header);
+        // A header does not distinguish OLDEST_VERSION from the versions before it.
+        if (version <= 0 || Math.max(version, ImageFormat.OLDEST_VERSION) != headerVersion) {
+            throw new IOException(
+                    "image has format version %d, but the header of version %d".formatted(version, headerVersion));
+        }
+        if (version < ImageFormat.OLDEST_VERSION || version > ImageFormat.VERSION) {
+            throw new UnsupportedFormatException("image has format version %d, expected %d to %d"
+                    .formatted(version, ImageFormat.OLDEST_VERSION, ImageFormat.VERSION));
         }
     }
 
@@ -150,9 +156,5 @@ public final class ImageReader {
             throw new IOException("image does not start with LFSIMAGE");
         }
         version = input.readInt();
-        if (version < ImageFormat.OLDEST_VERSION || version > ImageFormat.VERSION) {
-            throw new UnsupportedFormatException("image has format version %d, expected %d to %d"
-                    .formatted(version, ImageFormat.OLDEST_VERSION, ImageFormat.VERSION));
-        }
     }
 }

@@ -34,6 +34,17 @@ class ImageReaderTest {
     }
 
     @Test
+    void takesEveryBitFlipInTheVersionFieldForDamage() {
+        for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+            byte[] damagedImage = image.clone();
+            damagedImage[Long.BYTES + bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+
+            assertThatThrownBy(() -> ImageReader.verifyImage(new ByteArrayInputStream(damagedImage)))
+                    .isExactlyInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void refusesEveryTruncationAndTrailingBytes() {
         for (int length = 0; length < image.length; length++) {
             assertRefused(Arrays.copyOf(image, length));

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.metadata.image.ImageWriter;
+import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.testkit.SeededContent;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -20,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class MetadataRefillTest {
     private static final SeededContent CONTENT = new SeededContent(1);
-    private static final int IMAGE_VERSION = 5;
-    private static final int PREVIOUS_IMAGE_VERSION = 4;
+    private static final int IMAGE_VERSION = 6;
+    private static final int OLDEST_IMAGE_VERSION = 4;
     private static final int IMAGE_VERSION_POSITION = 11;
 
     private static HealingFixture fixture;
@@ -62,21 +66,44 @@ final class MetadataRefillTest {
     void refusesToStartOnImageOfUnknownVersion() throws Exception {
         LocalNode server = stopServerWithImage();
         Path image = findLargestFile(server, "/image");
-        for (int version : List.of(PREVIOUS_IMAGE_VERSION - 1, IMAGE_VERSION + 1)) {
-            flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
+        byte[] intactImage = Files.readAllBytes(image);
+        for (int version : List.of(OLDEST_IMAGE_VERSION - 1, IMAGE_VERSION + 1)) {
+            Files.write(image, createEmptyImage(version));
 
             fixture.runCommand(
                             "metadata-server",
                             "--config",
                             server.getConfigFile().toString())
-                    .assertFailure("format version %d, expected %d or %d"
-                            .formatted(version, PREVIOUS_IMAGE_VERSION, IMAGE_VERSION));
+                    .assertFailure("format version %d, expected %d to %d"
+                            .formatted(version, OLDEST_IMAGE_VERSION, IMAGE_VERSION));
 
             assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
-            flipBits(image, IMAGE_VERSION_POSITION, version ^ IMAGE_VERSION);
         }
+        Files.write(image, intactImage);
         fixture.nodes.startNode(server);
         fixture.waitUntilNoAlerts();
+    }
+
+    @Test
+    void refillsServerWithDamagedImageVersionField() throws Exception {
+        LocalNode server = stopServerWithImage();
+        flipBits(findLargestFile(server, "/image"), IMAGE_VERSION_POSITION, 0x10);
+
+        fixture.nodes.startNode(server);
+
+        waitUntilRefilled(server);
+        assertThat(server.getDataDirectory().resolve("damaged")).isDirectory();
+        HealingFixture.deleteDirectory(server.getDataDirectory().resolve("damaged"));
+    }
+
+    private static byte[] createEmptyImage(int version) throws IOException {
+        var output = new ByteArrayOutputStream();
+        ImageHeader header =
+                ImageHeader.newBuilder().setLogFormatVersion(version - 1).build();
+        ImageWriter.writeImage(header, Collections.emptyIterator(), Collections.emptyIterator(), output);
+        byte[] image = output.toByteArray();
+        image[IMAGE_VERSION_POSITION] = (byte) version;
+        return image;
     }
 
     /** Wipes the other servers, so that whatever is served afterwards comes from {@code survivor}. */

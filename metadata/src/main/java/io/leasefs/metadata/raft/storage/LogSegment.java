@@ -60,7 +60,7 @@ final class LogSegment implements Closeable {
     static LogSegment openSegment(Path file) throws IOException {
         Matcher matcher = NAME_PATTERN.matcher(file.getFileName().toString());
         if (!matcher.matches()) {
-            throw new IOException("%s is not a log segment".formatted(file));
+            throw new ForeignFileException(file);
         }
         return new LogSegment(file, Long.parseLong(matcher.group(1)));
     }

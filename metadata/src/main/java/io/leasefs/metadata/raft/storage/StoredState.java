@@ -19,6 +19,7 @@ import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -100,6 +101,9 @@ public final class StoredState implements JRaftServiceFactory {
         } catch (UnsupportedFormatException e) {
             throw new IOException(
                     "cannot load %s: %s. Run the release that wrote it.".formatted(directory, e.getMessage()), e);
+        } catch (ForeignFileException | AccessDeniedException e) {
+            // One mistake of an operator's script may affect every member, so the state stays in place.
+            throw e;
         } catch (IOException e) {
             if (context.getPeerAddresses().isEmpty()) {
                 throw new IOException(

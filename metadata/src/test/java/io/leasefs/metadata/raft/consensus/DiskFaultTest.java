@@ -250,4 +250,17 @@ class DiskFaultTest {
             assertThat(follower.fatalError).isNull();
         }
     }
+
+    @Test
+    void foreignFileInTheLogStopsTheStartAndIsNoDamage() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            TestMember member = group.members.getFirst();
+            member.stop();
+            Files.createFile(member.directory.resolve("raft/log/notes.txt"));
+
+            assertThatThrownBy(member::start).hasMessageContaining("notes.txt is not a log segment");
+            assertThat(member.directory.resolve("damaged")).doesNotExist();
+        }
+    }
 }
