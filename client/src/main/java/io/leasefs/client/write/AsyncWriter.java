@@ -26,8 +26,8 @@ public final class AsyncWriter {
      * Appends the remaining bytes of {@code source}, which the caller must not touch until the future completes. It
      * is complete on return unless the stream's or the client's buffer is full. Later calls queue behind it.
      *
-     * <p>Cancelling the future drops the bytes after {@code source.position()}. A write of at most 1 MiB is copied
-     * wholly or not at all.
+     * <p>Cancelling the future, or completing it in any other way such as {@code orTimeout}, drops the bytes after
+     * {@code source.position()}. A write of at most 1 MiB is copied wholly or not at all.
      */
     public CompletableFuture<Void> write(ByteBuffer source) {
         return writer.buffer.write(source);

@@ -1,5 +1,7 @@
 package io.leasefs.client.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -10,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,7 @@ final class WriteBuffer {
 
     private record BlockedFlush(CompletableFuture<Long> result) implements BlockedCall {}
 
+    /** Whoever completes this future first takes it out of the queue, so that {@code source} is not read afterwards. */
     private final class BlockedWrite extends CompletableFuture<Void> implements BlockedCall {
         private final ByteBuffer source;
 
@@ -56,6 +61,51 @@ final class WriteBuffer {
         @Override
         public boolean cancel(boolean mayInterruptIfRunning) {
             return removeBlockedWrite(this) && super.cancel(mayInterruptIfRunning);
+        }
+
+        @Override
+        public boolean complete(Void value) {
+            return removeBlockedWrite(this) && super.complete(null);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable error) {
+            requireNonNull(error);
+            return removeBlockedWrite(this) && super.completeExceptionally(error);
+        }
+
+        @Override
+        public CompletableFuture<Void> completeAsync(Supplier<? extends Void> supplier, Executor executor) {
+            return super.completeAsync(
+                    () -> {
+                        try {
+                            return supplier.get();
+                        } finally {
+                            removeBlockedWrite(this);
+                        }
+                    },
+                    executor);
+        }
+
+        @Override
+        public void obtrudeValue(Void value) {
+            removeBlockedWrite(this);
+            super.obtrudeValue(null);
+        }
+
+        @Override
+        public void obtrudeException(Throwable error) {
+            requireNonNull(error);
+            removeBlockedWrite(this);
+            super.obtrudeException(error);
+        }
+
+        void reportSuccess() {
+            super.complete(null);
+        }
+
+        void reportFailure(LeaseFsException cause) {
+            super.completeExceptionally(cause);
         }
     }
 
@@ -170,7 +220,7 @@ final class WriteBuffer {
             boolean isBlocked = !blockedCalls.isEmpty() || group.budget.hasWaiters();
             state = new State(writtenOffset, lastFlushPoint, hasFlushed, isBlocked, isFinished);
         }
-        completedWrites.forEach(write -> write.complete(null));
+        completedWrites.forEach(BlockedWrite::reportSuccess);
         return state;
     }
 
@@ -219,7 +269,13 @@ final class WriteBuffer {
             pendingFlushes.clear();
             blockedCalls.clear();
         }
-        results.forEach(result -> result.completeExceptionally(cause));
+        for (CompletableFuture<?> result : results) {
+            if (result instanceof BlockedWrite write) {
+                write.reportFailure(cause);
+            } else {
+                result.completeExceptionally(cause);
+            }
+        }
     }
 
     private @Nullable LeaseFsException findRefusal() {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -350,6 +351,29 @@ class WriterTest extends SimulatedClientFixture {
         assertContent(PATH, 2000);
         flushNext(writer, 1000);
         assertContent(PATH, 3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"completeExceptionally", "complete", "completeAsync", "obtrudeValue", "obtrudeException"})
+    void doesNotReadBufferAfterCallerCompletesWrite(String methodName) throws IOException {
+        AsyncWriter writer = startRecording(cluster.createClient(config -> config.withStreamBufferBytes(1)), PATH);
+        writeNext(writer, 1000);
+        ByteBuffer source = ByteBuffer.allocate(CHUNK_BYTES);
+        CompletableFuture<Void> blockedWrite = writer.write(source);
+        assertThat(blockedWrite).isNotDone();
+
+        switch (methodName) {
+            case "completeExceptionally" -> blockedWrite.completeExceptionally(new TimeoutException());
+            case "complete" -> blockedWrite.complete(null);
+            case "completeAsync" -> blockedWrite.completeAsync(() -> null, Runnable::run);
+            case "obtrudeValue" -> blockedWrite.obtrudeValue(null);
+            default -> blockedWrite.obtrudeException(new TimeoutException());
+        }
+
+        assertThat(blockedWrite).isDone();
+        assertThat(cluster.waitForResult(writer.close())).isEqualTo(2000);
+        assertThat(source.position()).isZero();
+        assertContent(PATH, 2000);
     }
 
     @Test
