@@ -381,19 +381,60 @@ final class FileSystemTest {
     }
 
     @Test
+    void sharesOneClientAmongFileContextsWithTls() throws IOException {
+        SharedCluster.createFileContext().getFileStatus(directory);
+        Set<Thread> previousThreads = Thread.getAllStackTraces().keySet();
+
+        for (int index = 0; index < 30; index++) {
+            SharedCluster.createFileContext().getFileStatus(directory);
+        }
+
+        // The shared client may still start one of its own threads.
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(
+                        thread -> thread.getName().startsWith("leasefs-client") && !previousThreads.contains(thread))
+                .hasSizeLessThan(30);
+    }
+
+    @Test
+    void throwsAccessControlExceptionForRevokedToken() throws Exception {
+        try (FSDataOutputStream output = fileSystem.create(file)) {
+            output.writeBytes("content");
+        }
+        LocalCluster cluster = SharedCluster.getCluster();
+        try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()));
+                FileSystem jobFileSystem =
+                        openWithToken("revoked", admin.createToken("revoked", Set.of(Permission.READ), List.of("/")));
+                FSDataInputStream input = jobFileSystem.open(file)) {
+            admin.revokeToken("revoked");
+
+            assertThatThrownBy(jobFileSystem::getStatus).isInstanceOf(AccessControlException.class);
+            // The chunk servers learn of the revocation after the leader.
+            LambdaTestUtils.eventually(60_000, 10, () -> {
+                input.unbuffer();
+                assertThatThrownBy(() -> input.read(0, new byte[1], 0, 1)).isInstanceOf(AccessControlException.class);
+            });
+        }
+    }
+
+    private static FileSystem openWithToken(String name, Token token) throws IOException {
+        LocalCluster cluster = SharedCluster.getCluster();
+        var configFile = cluster.getDirectory().resolve(name + ".properties");
+        Files.writeString(
+                configFile,
+                Files.readString(cluster.getClientConfigFile()).replaceAll("token=.*", "token=" + token.revealText()));
+        var configuration = new Configuration();
+        configuration.set("fs.leasefs.config", configFile.toString());
+        return FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, configuration);
+    }
+
+    @Test
     void worksInsideTokenPrefixAndThrowsAccessControlExceptionOutside() throws IOException {
         LocalCluster cluster = SharedCluster.getCluster();
-        var configFile = cluster.getDirectory().resolve("job.properties");
-        try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
-            Token token = admin.createToken("job", Set.of(Permission.READ, Permission.WRITE), List.of("/jobs/1"));
-            Files.writeString(
-                    configFile,
-                    Files.readString(cluster.getClientConfigFile())
-                            .replaceAll("token=.*", "token=" + token.revealText()));
-        }
-        var jobConfiguration = new Configuration();
-        jobConfiguration.set("fs.leasefs.config", configFile.toString());
-        try (FileSystem jobFileSystem = FileSystem.newInstance(SharedCluster.FILE_SYSTEM_URI, jobConfiguration)) {
+        try (LeaseFsClient admin = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()));
+                FileSystem jobFileSystem = openWithToken(
+                        "job",
+                        admin.createToken("job", Set.of(Permission.READ, Permission.WRITE), List.of("/jobs/1")))) {
             jobFileSystem.create(new Path("/jobs/1/attempt/part")).close();
 
             assertThat(jobFileSystem.rename(new Path("/jobs/1/attempt"), new Path("/jobs/1/output")))

@@ -61,6 +61,18 @@ final class ShadedJarTest {
         compileProgram("ExitingProgram");
         runJava("ExitingProgram", ROOT_URI + directory);
 
+        assertLengthsAfterShutdown(directory);
+    }
+
+    @Test
+    void endsFlushedStreamAtItsLastFlushPointInApplicationsShutdownHook() throws Exception {
+        compileProgram("ExitingProgram");
+        runJava("ExitingProgram", ROOT_URI + "own-hook", "own-hook");
+
+        assertLengthsAfterShutdown("/own-hook");
+    }
+
+    private static void assertLengthsAfterShutdown(String directory) throws IOException {
         try (var client = LeaseFsClient.connect(
                 ClientConfig.load(SharedCluster.getCluster().getClientConfigFile()))) {
             assertThat(client.recoverLease(directory + "/flushed")).isEqualTo(1000);

@@ -8,6 +8,7 @@ import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** Translates the client's error codes to the exception types, and the message prefixes, that HDFS uses. */
 final class HadoopExceptions {
@@ -29,6 +30,21 @@ final class HadoopExceptions {
             case NOT_FOUND -> new FileNotFoundException(error.getMessage());
             case ALREADY_EXISTS, IS_DIRECTORY -> new FileAlreadyExistsException(error.getMessage());
             case NOT_DIRECTORY -> new ParentNotDirectoryException(error.getMessage());
+            default -> translateRefusal(error);
+        };
+    }
+
+    /** Runs an operation that has no path. Only a refused token gets Hadoop's exception type. */
+    static <T> T translateRefusal(CallableRaisingIOE<T> operation) throws IOException {
+        try {
+            return operation.apply();
+        } catch (LeaseFsException error) {
+            throw translateRefusal(error);
+        }
+    }
+
+    static IOException translateRefusal(LeaseFsException error) {
+        return switch (error.getCode()) {
             case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessControlException(error.getMessage());
             default -> error;
         };

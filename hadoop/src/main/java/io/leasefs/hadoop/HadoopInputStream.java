@@ -1,5 +1,7 @@
 package io.leasefs.hadoop;
 
+import static io.leasefs.hadoop.HadoopExceptions.translateRefusal;
+
 import io.leasefs.client.LeaseFsInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import org.apache.hadoop.fs.FSExceptionMessages;
 import org.apache.hadoop.fs.FSInputStream;
 import org.apache.hadoop.fs.FileSystem.Statistics;
 import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** Hadoop's view of a {@link LeaseFsInputStream}. Like HDFS's stream, it ends at the length visible at open. */
 final class HadoopInputStream extends FSInputStream
@@ -26,7 +29,7 @@ final class HadoopInputStream extends FSInputStream
 
     @Override
     public int read() throws IOException {
-        int value = input.read();
+        int value = translateRefusal(() -> input.read());
         recordBytesRead(value < 0 ? 0 : 1);
         return value;
     }
@@ -34,23 +37,23 @@ final class HadoopInputStream extends FSInputStream
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
         validatePositionedReadArgs(getPos(), bytes, offset, length);
-        return recordBytesRead(input.read(bytes, offset, length));
+        return readBytes(() -> input.read(bytes, offset, length));
     }
 
     @Override
     public int read(ByteBuffer target) throws IOException {
-        return recordBytesRead(input.read(target));
+        return readBytes(() -> input.read(target));
     }
 
     @Override
     public int read(long position, byte[] bytes, int offset, int length) throws IOException {
         validatePositionedReadArgs(position, bytes, offset, length);
-        return recordBytesRead(input.read(position, bytes, offset, length));
+        return readBytes(() -> input.read(position, bytes, offset, length));
     }
 
     @Override
     public int read(long position, ByteBuffer target) throws IOException {
-        return recordBytesRead(input.read(position, target));
+        return readBytes(() -> input.read(position, target));
     }
 
     @Override
@@ -105,6 +108,10 @@ final class HadoopInputStream extends FSInputStream
     @Override
     public void close() {
         input.close();
+    }
+
+    private int readBytes(CallableRaisingIOE<Integer> read) throws IOException {
+        return recordBytesRead(translateRefusal(read));
     }
 
     private int recordBytesRead(int byteCount) {

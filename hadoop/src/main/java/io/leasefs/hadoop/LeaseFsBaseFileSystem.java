@@ -53,7 +53,6 @@ import org.apache.hadoop.io.MultipleIOException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
-import org.apache.hadoop.util.ShutdownHookManager;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
@@ -370,7 +369,7 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     @Override
     public FsStatus getStatus(Path path) throws IOException {
         statistics.incrementReadOps(1);
-        return StatusConverter.convertClusterStatus(client.getClusterStatus());
+        return StatusConverter.convertClusterStatus(HadoopExceptions.translateRefusal(client::getClusterStatus));
     }
 
     /** Fences the file's writer and starts its recovery. Returns whether the file is already closed. */
@@ -437,7 +436,7 @@ public class LeaseFsBaseFileSystem extends FileSystem {
         List<IOException> errors = new ArrayList<>();
         for (HadoopOutputStream output : openOutputs) {
             try {
-                if (ShutdownHookManager.get().isShutdownInProgress()) {
+                if (isJvmShuttingDown()) {
                     output.closeAtShutdown();
                 } else {
                     output.close();
@@ -456,6 +455,16 @@ public class LeaseFsBaseFileSystem extends FileSystem {
         }
         if (!errors.isEmpty()) {
             throw MultipleIOException.createIOException(errors);
+        }
+    }
+
+    /** Asks the JVM, because Hadoop's own flag is set by a shutdown hook that races with the application's hooks. */
+    private static boolean isJvmShuttingDown() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(new Thread(() -> {}));
+            return false;
+        } catch (IllegalStateException shutdownInProgress) {
+            return true;
         }
     }
 

@@ -25,6 +25,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -44,20 +45,28 @@ public final class TransportSecurity {
     private final @Nullable SslContext serverContext;
     private final ByteString nodeSecret;
 
+    /** Set only for a TLS client, which they describe fully. */
+    private final @Nullable List<X509Certificate> clientAuthorities;
+
     private TransportSecurity(
-            @Nullable SslContext clientContext, @Nullable SslContext serverContext, ByteString nodeSecret) {
+            @Nullable SslContext clientContext,
+            @Nullable SslContext serverContext,
+            ByteString nodeSecret,
+            @Nullable List<X509Certificate> clientAuthorities) {
         this.clientContext = clientContext;
         this.serverContext = serverContext;
         this.nodeSecret = nodeSecret;
+        this.clientAuthorities = clientAuthorities;
     }
 
     public static TransportSecurity createLoopbackNode(ByteString nodeSecret) {
-        return new TransportSecurity(null, null, nodeSecret);
+        return new TransportSecurity(null, null, nodeSecret, null);
     }
 
     /** Returns the security of a client that accepts only servers whose certificates {@code authorities} issued. */
     public static TransportSecurity createTlsClient(List<X509Certificate> authorities) throws SSLException {
-        return new TransportSecurity(buildContext(createClientBuilder(), authorities), null, ByteString.EMPTY);
+        return new TransportSecurity(
+                buildContext(createClientBuilder(), authorities), null, ByteString.EMPTY, List.copyOf(authorities));
     }
 
     /** Returns the security of a node whose private key and certificate are in the PEM file {@code identityFile}. */
@@ -69,7 +78,22 @@ public final class TransportSecurity {
                 buildContext(createClientBuilder().keyManager(key, chain), authorities),
                 // Clients share the nodes' ports, and present tokens instead of certificates.
                 buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.OPTIONAL), authorities),
-                ByteString.EMPTY);
+                ByteString.EMPTY,
+                null);
+    }
+
+    /** TLS clients that trust the same authorities are equal, so that two loads of one configuration file are. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof TransportSecurity security
+                        && clientAuthorities != null
+                        && clientAuthorities.equals(security.clientAuthorities));
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hashCode(clientAuthorities);
     }
 
     public boolean hasTls() {
