@@ -66,6 +66,9 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     /** When a packet was last committed, or the stream last began to wait. */
     private long progressNanos = NEVER;
 
+    /** When this writer first saw that the leader is absent. */
+    private long outageStartNanos = NEVER;
+
     private Phase phase = Phase.WRITING;
 
     /** Set when the first flush has ended, so that it does not wait behind the reserves when all feeds roll over at once. */
@@ -205,7 +208,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         WriteBuffer.State state = buffer.drainBatches(window);
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
-        long hedgeDelayNanos = sender.sendPackets(state, nowNanos) - nowNanos;
+        long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(state), nowNanos) - nowNanos;
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
         if (!state.isFinished() || !window.isEmpty()) {
@@ -223,6 +226,18 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         scheduleWakeUp(wakeUpNanos);
         failIfStalled(isWaiting ? nowNanos - progressNanos : 0);
+    }
+
+    private boolean hasSpareReserve(WriteBuffer.State state) {
+        if (!group.metadata.isLeaderAbsent()) {
+            outageStartNanos = NEVER;
+            return true;
+        }
+        outageStartNanos = Math.min(outageStartNanos, loop.getNanoTime());
+        return planner.hasSpareReserve(
+                chunks.listReserves().size(),
+                state.writtenOffset() - sender.getLimitOffset(),
+                loop.getNanoTime() - outageStartNanos);
     }
 
     /** Starts the creation that the planner asks for, and returns when to ask it again. */

@@ -3,6 +3,7 @@ package io.leasefs.client.write;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.Protocols;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +33,11 @@ final class PacketSender {
 
     /** A writer may have 42 reserves. Each probe is nine messages, and each skipped reserve is lost. */
     private static final int MAX_CANDIDATE_COUNT = 3;
+
+    /** The least waits before a hedge takes a reserve that the feed needs for its own bytes during an outage of the leader. */
+    private static final long SILENT_PIPELINE_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long SLOW_PIPELINE_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
 
     /** A chunk that is sent packets. */
     private static final class Receiver {
@@ -154,7 +160,7 @@ final class PacketSender {
     }
 
     /** Sends what each receiver has room for, starts a hedge if one is due, and returns when the next may be due. */
-    long sendPackets(WriteBuffer.State buffer, long nowNanos) {
+    long sendPackets(WriteBuffer.State buffer, boolean hasSpareReserve, long nowNanos) {
         // A flush does not inherit the wait of the bytes before it, which members store at a lower priority.
         waitStartNanos =
                 !hasFlush && buffer.lastFlushPoint() > lastFlushPoint && !isBulkStream ? NEVER : waitStartNanos;
@@ -192,7 +198,7 @@ final class PacketSender {
         }
         waitStartNanos =
                 waitStartNanos == NEVER ? nowNanos + receivers.get(0).getTransferNanos(nowNanos) : waitStartNanos;
-        return hedgeIfLate(nowNanos);
+        return hedgeIfLate(hasSpareReserve, nowNanos);
     }
 
     private long getBacklogBytes() {
@@ -253,7 +259,7 @@ final class PacketSender {
     }
 
     /** Probes and hedges as the newest receiver's wait requires, and returns when the next step is due. */
-    private long hedgeIfLate(long nowNanos) {
+    private long hedgeIfLate(boolean hasSpareReserve, long nowNanos) {
         List<Receiver> racers = receivers.stream().filter(this::isContiguous).toList();
         Receiver newest = Collections.max(racers, Comparator.comparingLong(racer -> racer.startNanos));
         long deadlineNanos = NEVER;
@@ -275,13 +281,17 @@ final class PacketSender {
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
         }
+        boolean isSilent = newest.chunk.probe.getDeadlineNanos() <= nowNanos;
+        if (!hasSpareReserve
+                && nowNanos - startNanos < (isSilent ? SILENT_PIPELINE_WAIT_NANOS : SLOW_PIPELINE_WAIT_NANOS)) {
+            return deadlineNanos;
+        }
         WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos);
         if (reserve != null) {
             LOG.debug("Hedging {} with {} after {} ms", newest.chunk, reserve, (nowNanos - startNanos) / 1_000_000);
             startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
-            return hedgeIfLate(nowNanos);
+            return hedgeIfLate(hasSpareReserve, nowNanos);
         }
-        boolean isSilent = newest.chunk.probe.getDeadlineNanos() <= nowNanos;
         isHedgeOverdue = nowNanos - startNanos
                 >= health.computeCreationDelayNanos(
                         delayNanos, isSilent, !chunks.listReserves().isEmpty());

@@ -13,8 +13,12 @@ final class ReservePlanner {
     static final int MIN_RESERVE_COUNT = 2;
     private static final int MAX_RESERVE_COUNT = 32;
 
-    /** The reserves must cover 120 s without a leader. The remaining time allows for a varying rate, and for hedges. */
-    private static final long RESERVE_NANOS = Duration.ofSeconds(150).toNanos();
+    /** The time for which a feed must continue without a leader. */
+    private static final long OUTAGE_NANOS = Duration.ofMinutes(2).toNanos();
+
+    /** An outage may last longer than {@code OUTAGE_NANOS}, so hedges never take the reserves for this time. */
+    private static final long MIN_REMAINING_OUTAGE_NANOS =
+            Duration.ofSeconds(20).toNanos();
 
     /** The rate is a mean over about this time, so that the backlog after a stall does not count as a higher rate. */
     private static final double RATE_WINDOW_NANOS = Duration.ofSeconds(20).toNanos();
@@ -85,7 +89,10 @@ final class ReservePlanner {
         lastFlushNanos = nowNanos;
     }
 
-    /** Records that a failed or silent server has cost a chunk. Its replacement is postponed while half of the reserves remain. */
+    /**
+     * Records that a failed or silent server has cost a chunk. Its replacement is postponed while half of the reserves
+     * remain, and enough for an outage of the leader.
+     */
     void recordLoss(long nowNanos) {
         if (replacementNanos <= nowNanos) {
             replacementNanos = nowNanos + random.nextLong(MAX_POSTPONEMENT_NANOS);
@@ -109,14 +116,13 @@ final class ReservePlanner {
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {
             // The spare chunks are for hedges, some of which cost reserves just before the leader fails.
-            double bytesPerNano = sampleNanos < MIN_SAMPLE_NANOS ? 0 : sampleBytes / sampleNanos;
-
-            int expectedCount = countChunks((long) (bytesPerNano * RESERVE_NANOS) + Math.min(0, state.uncoveredBytes));
+            int expectedCount = countChunks(estimateCapacityBytes(OUTAGE_NANOS) + Math.min(0, state.uncoveredBytes));
             int fullCount = MIN_RESERVE_COUNT + (expectedCount > 1 ? expectedCount * 5 / 4 : 0);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
 
             int activeCount = reserveCount == state.chunks.size() ? 1 : 0;
-            requiredCount = Math.max(requiredCount, fullCount - (isPostponed ? fullCount / 2 : 0) + activeCount);
+            int targetCount = isPostponed ? Math.max(expectedCount, fullCount - fullCount / 2) : fullCount;
+            requiredCount = Math.max(requiredCount, targetCount + activeCount);
             recheckNanos = isPostponed ? replacementNanos : recheckNanos;
         }
         if (state.openChunkCount >= Protocols.MAX_OPEN_CHUNKS) {
@@ -153,6 +159,17 @@ final class ReservePlanner {
             alternativeNanos = nowNanos + drawDelayNanos();
         }
         return isImprovement;
+    }
+
+    /** Returns whether a hedge may spend a reserve, so that the others still last for the rest of an outage of the leader. */
+    boolean hasSpareReserve(int reserveCount, long uncoveredBytes, long elapsedOutageNanos) {
+        long remainingNanos = Math.max(MIN_REMAINING_OUTAGE_NANOS, OUTAGE_NANOS - elapsedOutageNanos);
+        return reserveCount > countChunks(estimateCapacityBytes(remainingNanos) + uncoveredBytes);
+    }
+
+    /** Returns the chunk capacity that the feed uses in a time. A fifth of it may stay empty, so that no flush is split. */
+    private long estimateCapacityBytes(long durationNanos) {
+        return sampleNanos < MIN_SAMPLE_NANOS ? 0 : (long) (sampleBytes / sampleNanos * (durationNanos * 1.25));
     }
 
     private long drawDelayNanos() {

@@ -63,8 +63,8 @@ class ReservePlannerTest {
         12500000           | 0                        | 0      | 39
         900000000          | 0                        | 0      | 42
         37500              | 0                        | 2      | 1
-        12500000           | 0                        | 1      | 20
-        12500000           | 0                        | 20     | 20
+        12500000           | 0                        | 1      | 30
+        12500000           | 0                        | 20     | 30
         """)
     void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
         long nowNanos = SECONDS.toNanos(1);
