@@ -20,6 +20,7 @@ import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
+import io.leasefs.metadata.rpc.MembershipAnnouncer;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Contacts;
 import io.leasefs.metadata.wire.LogEntry;
@@ -99,6 +100,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
     public void start() {
+        var membershipAnnouncer = new MembershipAnnouncer(loop, editLog);
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
@@ -106,6 +108,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                         connection,
                         editLog,
                         refusedConnections,
+                        membershipAnnouncer,
                         (request, callback) -> accessFilter.handleRequest(connection, request, callback)));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }

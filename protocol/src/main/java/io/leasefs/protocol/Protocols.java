@@ -60,6 +60,9 @@ public final class Protocols {
     /** The call id of the response with which a metadata server announces its election. No request has it. */
     public static final long ELECTION_CALL_ID = 0;
 
+    /** The call id of the response with which a metadata server announces new members. No request has it. */
+    public static final long MEMBERSHIP_CALL_ID = -1;
+
     /** The most open sessions of a cluster. */
     public static final int MAX_SESSIONS = 100_000;
 

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Calls go only to a server that has answered a ping as the leader, so an edit that found no leader is known not
  * to have been applied. While a call is late and the leader is silent, all servers are pinged in parallel, and the
- * calls move to whichever answers as the leader; no timeout has to expire first. Without calls there are no timers and
- * no pings, and only the leader's connection stays open, unless the client is writing.
+ * calls move to whichever answers as the leader; no timeout has to expire first. Without calls only the leader's connection
+ * stays open, unless the client is writing, and {@link MembershipWatcher} replaces it if it is lost.
  *
  * <p>Most clients of a failed leader have only a renewal pending, which can wait for a part of the lease timeout. They
  * search after a random delay and one server at a time, because a connection costs as much as hundreds of calls.
@@ -57,6 +57,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final Set<MetadataCall> calls = new LinkedHashSet<>();
     private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
     private final List<String> configuredAddresses;
+    private final MembershipWatcher membershipWatcher;
     private Membership membership = Membership.getDefaultInstance();
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
@@ -81,6 +82,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         this.clock = new PauseTolerantClock(loop, TICK_NANOS);
         configuredAddresses = addresses;
         addresses.forEach(this::addPeer);
+        membershipWatcher = new MembershipWatcher(loop, peers, () -> ++lastCallId);
     }
 
     private MetadataPeer addPeer(String address) {
@@ -143,6 +145,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     void close() {
         isClosed = true;
+        membershipWatcher.stop();
         peers.values().forEach(MetadataPeer::disconnect);
         List<MetadataCall> pendingCalls = List.copyOf(calls);
         calls.clear();
@@ -200,6 +203,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     @Override
     public void onDisconnect(MetadataPeer peer) {
+        membershipWatcher.recordDisconnect();
         if (peer.equals(leader)) {
             forgetLeader();
         }
@@ -227,6 +231,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             }
             return isObsolete;
         });
+        membershipWatcher.updateMembers(members);
     }
 
     /**
@@ -249,6 +254,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private void handleNotLeader(MetadataPeer peer, String leaderAddress) {
         if (peer.equals(leader)) {
             forgetLeader();
+        }
+        if (calls.isEmpty()) {
+            return;
         }
         if (peers.containsKey(leaderAddress) || (!leaderAddress.isEmpty() && peers.size() < MAX_PEER_COUNT)) {
             MetadataPeer namedPeer = addPeer(leaderAddress);
@@ -341,6 +349,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     private void handleTick() {
+        membershipWatcher.recordCall();
         long nowNanos = clock.getNanos();
         MetadataCall mostUrgentCall = null;
         for (MetadataCall call : List.copyOf(calls)) {

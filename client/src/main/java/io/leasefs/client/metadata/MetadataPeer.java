@@ -114,14 +114,29 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         if (silenceNanos > timeout.toNanos()) {
             onClose(LeaseFsException.createFailure(ErrorCode.TIMEOUT, "no response for %d s", timeout.toSeconds()));
         } else if (connection == null || nowNanos - lastPingNanos >= intervalNanos) {
-            pingCallId = pingCallId == 0 ? callId : pingCallId;
-            lastPingNanos = nowNanos;
-            send(MetadataRequest.newBuilder()
-                    .setCallId(pingCallId)
-                    .setToken(token.revealBytes())
-                    .setPing(Empty.getDefaultInstance())
-                    .build());
+            sendPingRequest(callId, nowNanos);
         }
+    }
+
+    /** Closes the connection if the previous ping is unanswered, and otherwise sends one. The calls are seconds apart. */
+    void checkIdleConnection(long callId) {
+        if (pingCallId != 0) {
+            onClose(LeaseFsException.createFailure(ErrorCode.TIMEOUT, "no response to a ping"));
+        } else {
+            silenceStartNanos = clock.getNanos();
+            hasNewResponse = false;
+            sendPingRequest(callId, silenceStartNanos);
+        }
+    }
+
+    private void sendPingRequest(long callId, long nowNanos) {
+        pingCallId = pingCallId == 0 ? callId : pingCallId;
+        lastPingNanos = nowNanos;
+        send(MetadataRequest.newBuilder()
+                .setCallId(pingCallId)
+                .setToken(token.revealBytes())
+                .setPing(Empty.getDefaultInstance())
+                .build());
     }
 
     /** Returns for how long this server has sent nothing since an unanswered ping. */

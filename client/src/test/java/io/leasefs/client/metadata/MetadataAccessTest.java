@@ -10,6 +10,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -288,11 +289,34 @@ class MetadataAccessTest extends SimulatedClientFixture {
     }
 
     @Test
+    void sessionKeepsItsLeaseTimeoutAfterRestartWithLowerOne() throws IOException {
+        cluster.runFor(Duration.ofSeconds(5));
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        var settings = new MetadataSettings(
+                CHUNK_BYTES, Duration.ofSeconds(1), Duration.ofSeconds(30), Duration.ofSeconds(120));
+        for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
+            server.crashProcess();
+            server.setSettings(settings);
+            server.startProcess();
+        }
+
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(flushNext(writer, 1000)).isEqualTo(2000);
+        startRecording(readerClient, "/new");
+        List.of(writerClient, readerClient).forEach(SimulatedNode::crashProcess);
+        cluster.waitUntil(() -> cluster.isFileClosed("/new"), Duration.ofSeconds(4));
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofSeconds(12));
+    }
+
+    @Test
     void idleClientKeepsItsLeaseWithRenewalsAlone() throws IOException {
         AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
         var requests = new ArrayList<MetadataRequest>();
         cluster.getNetwork().observeSends(envelope -> {
-            if (envelope.message() instanceof MetadataRequest request) {
+            if (envelope.source().equals(writerClient.getHost())
+                    && envelope.message() instanceof MetadataRequest request) {
                 requests.add(request);
             }
         });

@@ -1,17 +1,23 @@
 package io.leasefs.metadata.lease;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.metadata.wire.Edit;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ends the sessions that stay silent for a lease timeout of lease clock time. Renewals are not logged, so each term
  * starts by giving every session a full period. Expiry only decides when to fence; no promise depends on it.
+ *
+ * <p>A client renews by the timeout that its session was granted, so a lower setting applies only to new sessions.
  *
  * <p>After an outage all clients reconnect at once, which can take longer than a period. No session expires until half
  * a lease timeout has passed in which no session reconnected.
@@ -28,8 +34,8 @@ public final class SessionMonitor {
     private final EditBatcher editBatcher;
     private final long timeoutNanos;
 
-    /** In ascending deadline order. */
-    private final Long2LongLinkedOpenHashMap deadlinesBySessionId = new Long2LongLinkedOpenHashMap();
+    /** For each timeout in nanoseconds, the deadlines by session id, in ascending deadline order. */
+    private final Map<Long, Long2LongLinkedOpenHashMap> deadlinesByTimeout = new TreeMap<>();
 
     /** The sessions of earlier terms that have not been renewed in this one. */
     private final LongOpenHashSet absentSessionIds = new LongOpenHashSet();
@@ -42,7 +48,7 @@ public final class SessionMonitor {
         this.editBatcher = editBatcher;
         this.timeoutNanos = leaseTimeout.toNanos();
         renewAllSessions();
-        absentSessionIds.addAll(deadlinesBySessionId.keySet());
+        deadlinesByTimeout.values().forEach(deadlines -> absentSessionIds.addAll(deadlines.keySet()));
     }
 
     /** Starts a full period for a session, if it is open. */
@@ -50,8 +56,15 @@ public final class SessionMonitor {
         if (absentSessionIds.remove(sessionId)) {
             expiryStartNanos = Math.min(clock.getNanos() + timeoutNanos / 2, MAX_RECONNECT_PERIOD_COUNT * timeoutNanos);
         }
-        long deadlineNanos = clock.getNanos() + timeoutNanos;
-        if (deadlinesBySessionId.get(sessionId) != deadlineNanos && sessions.hasSession(sessionId)) {
+        if (!sessions.hasSession(sessionId)) {
+            return;
+        }
+        long sessionTimeoutNanos =
+                Math.max(timeoutNanos, MILLISECONDS.toNanos(sessions.getLeaseTimeoutMillis(sessionId)));
+        Long2LongLinkedOpenHashMap deadlinesBySessionId =
+                deadlinesByTimeout.computeIfAbsent(sessionTimeoutNanos, _ -> new Long2LongLinkedOpenHashMap());
+        long deadlineNanos = clock.getNanos() + sessionTimeoutNanos;
+        if (deadlinesBySessionId.get(sessionId) != deadlineNanos) {
             deadlinesBySessionId.putAndMoveToLast(sessionId, deadlineNanos);
         }
     }
@@ -71,9 +84,12 @@ public final class SessionMonitor {
     }
 
     public void expireSessions() {
-        if (clock.getNanos() < expiryStartNanos) {
-            return;
+        if (clock.getNanos() >= expiryStartNanos) {
+            deadlinesByTimeout.values().forEach(this::expireSessions);
         }
+    }
+
+    private void expireSessions(Long2LongLinkedOpenHashMap deadlinesBySessionId) {
         int expiredCount = 0;
         while (expiredCount < MAX_EXPIRIES_PER_TICK
                 && !deadlinesBySessionId.isEmpty()
@@ -83,7 +99,8 @@ public final class SessionMonitor {
             if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(
-                        Edit.newBuilder().setEndSessionId(sessionId).build(), _ -> retryExpiry(sessionId));
+                        Edit.newBuilder().setEndSessionId(sessionId).build(),
+                        _ -> retryExpiry(deadlinesBySessionId, sessionId));
             }
         }
         if (expiredCount > 0) {
@@ -91,7 +108,7 @@ public final class SessionMonitor {
         }
     }
 
-    private void retryExpiry(long sessionId) {
+    private void retryExpiry(Long2LongLinkedOpenHashMap deadlinesBySessionId, long sessionId) {
         if (sessions.hasSession(sessionId) && !deadlinesBySessionId.containsKey(sessionId)) {
             deadlinesBySessionId.putAndMoveToFirst(sessionId, 0);
         }

@@ -284,7 +284,7 @@ public final class MetadataState {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
                 sessions.checkCapacity();
                 long sessionId = idAllocator.allocateSessionId();
-                sessions.openSession(sessionId, edit.getOwnerTokenHash());
+                sessions.openSession(sessionId, edit.getOwnerTokenHash(), edit.getLeaseTimeoutMillis());
                 return MetadataResponse.newBuilder()
                         .setSession(SessionGrant.newBuilder().setSessionId(sessionId))
                         .build();

@@ -51,6 +51,11 @@ public final class SessionTable {
         return sessions.get(sessionId).ownerTokenHash;
     }
 
+    /** Returns the lease timeout that an open session was granted, or 0 if that was not logged. */
+    public long getLeaseTimeoutMillis(long sessionId) {
+        return sessions.get(sessionId).leaseTimeoutMillis;
+    }
+
     long[] listOwnedSessionIds(ByteString ownerTokenHash) {
         return sessions.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().ownerTokenHash.equals(ownerTokenHash))
@@ -68,8 +73,8 @@ public final class SessionTable {
         }
     }
 
-    void openSession(long sessionId, ByteString ownerTokenHash) {
-        sessions.put(sessionId, new Session(sessionId, ownerTokenHash, snapshotCount));
+    void openSession(long sessionId, ByteString ownerTokenHash, long leaseTimeoutMillis) {
+        sessions.put(sessionId, new Session(sessionId, ownerTokenHash, leaseTimeoutMillis, snapshotCount));
     }
 
     /** Returns whether the session was open. */
@@ -119,7 +124,8 @@ public final class SessionTable {
                 record.getRequestIdsCount() == record.getResponsesCount(),
                 "session %s has columns of different lengths",
                 record.getSessionId());
-        var session = new Session(record.getSessionId(), record.getOwnerTokenHash(), snapshotCount);
+        var session = new Session(
+                record.getSessionId(), record.getOwnerTokenHash(), record.getLeaseTimeoutMillis(), snapshotCount);
         session.lowestPendingRequestId = record.getLowestPendingRequestId();
         for (int index = 0; index < record.getRequestIdsCount(); index++) {
             session.responses.put(record.getRequestIds(index), record.getResponses(index));
@@ -131,7 +137,7 @@ public final class SessionTable {
         if (session.createdAtSnapshotCount == snapshotCount) {
             return session;
         }
-        var copy = new Session(session.id, session.ownerTokenHash, snapshotCount);
+        var copy = new Session(session.id, session.ownerTokenHash, session.leaseTimeoutMillis, snapshotCount);
         copy.responses.putAll(session.responses);
         copy.lowestPendingRequestId = session.lowestPendingRequestId;
         sessions.replace(session.id, copy);
@@ -142,13 +148,15 @@ public final class SessionTable {
         final Long2ObjectAVLTreeMap<MetadataResponse> responses = new Long2ObjectAVLTreeMap<>();
         final long id;
         final ByteString ownerTokenHash;
+        final long leaseTimeoutMillis;
         final long createdAtSnapshotCount;
         long lowestPendingRequestId;
 
-        Session(long id, ByteString ownerTokenHash, long createdAtSnapshotCount) {
+        Session(long id, ByteString ownerTokenHash, long leaseTimeoutMillis, long createdAtSnapshotCount) {
             this.id = id;
             this.createdAtSnapshotCount = createdAtSnapshotCount;
             this.ownerTokenHash = ownerTokenHash;
+            this.leaseTimeoutMillis = leaseTimeoutMillis;
         }
 
         void recordResponse(long requestId, MetadataResponse response, long lowestPendingId) {
@@ -163,6 +171,7 @@ public final class SessionTable {
             return SessionRecord.newBuilder()
                     .setSessionId(id)
                     .setOwnerTokenHash(ownerTokenHash)
+                    .setLeaseTimeoutMillis(leaseTimeoutMillis)
                     .setLowestPendingRequestId(lowestPendingRequestId)
                     .addAllRequestIds(responses.keySet())
                     .addAllResponses(responses.values())

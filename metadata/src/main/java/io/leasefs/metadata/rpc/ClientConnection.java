@@ -33,6 +33,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final EditLog editLog;
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
     private final Set<ClientConnection> refusedConnections;
+    private final MembershipAnnouncer membershipAnnouncer;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
@@ -50,10 +51,12 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             Connection<MetadataResponse> connection,
             EditLog editLog,
             Set<ClientConnection> refusedConnections,
+            MembershipAnnouncer membershipAnnouncer,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
         this.editLog = editLog;
         this.refusedConnections = refusedConnections;
+        this.membershipAnnouncer = membershipAnnouncer;
         this.requestHandler = requestHandler;
     }
 
@@ -70,6 +73,9 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             startPageCalls();
         } else {
             boolean isPing = request.hasPing();
+            if (isPing) {
+                membershipAnnouncer.addConnection(this);
+            }
             requestHandler.accept(request, response -> {
                 if (isPing && response.hasFailure()) {
                     refusedConnections.add(this);
@@ -91,6 +97,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     public void onClose(Failure cause) {
         queuedPageCalls.clear();
         refusedConnections.remove(this);
+        membershipAnnouncer.removeConnection(this);
     }
 
     /** Tells the client that this server leads now, which spares it polling. */
@@ -98,6 +105,17 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         connection.send(MetadataResponse.newBuilder()
                 .setCallId(Protocols.ELECTION_CALL_ID)
                 .build());
+    }
+
+    /** Sends nothing before the first response, which a connection for a single call would take it for. */
+    void announceMembership(Membership membership) {
+        if (!announcedMembership.equals(Membership.getDefaultInstance()) && !announcedMembership.equals(membership)) {
+            announcedMembership = membership;
+            connection.send(MetadataResponse.newBuilder()
+                    .setCallId(Protocols.MEMBERSHIP_CALL_ID)
+                    .setMembership(membership)
+                    .build());
+        }
     }
 
     private void startPageCalls() {

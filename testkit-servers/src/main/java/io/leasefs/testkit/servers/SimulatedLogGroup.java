@@ -1,6 +1,7 @@
 package io.leasefs.testkit.servers;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedHost;
@@ -46,6 +47,7 @@ public final class SimulatedLogGroup {
     private long maxCommitDelayNanos = 3_000_000;
     private double proposalLossProbability;
     private int imageInterval = 50;
+    private Membership announcedMembership = Membership.getDefaultInstance();
 
     public SimulatedLogGroup(SimulatedNetwork network, List<SimulatedHost> hosts) {
         this.network = network;
@@ -249,5 +251,14 @@ public final class SimulatedLogGroup {
                 member.receiveEntries(source);
             }
         }
+    }
+
+    /** Sets the members that clients are told. The group's real members never change. */
+    public void setAnnouncedMembership(Membership membership) {
+        announcedMembership = membership;
+    }
+
+    Membership getAnnouncedMembership() {
+        return announcedMembership;
     }
 }

@@ -265,7 +265,7 @@ public final class SimulatedLogMember {
 
         @Override
         public Membership getMembership() {
-            return Membership.getDefaultInstance();
+            return group.getAnnouncedMembership();
         }
 
         @Override

@@ -18,13 +18,18 @@ public final class SimulatedMetadataServer extends SimulatedNode {
     private static final long MAX_WORKER_DELAY_NANOS = 20_000_000;
 
     private final SimulatedLogMember logMember;
-    private final MetadataSettings settings;
+    private MetadataSettings settings;
     private @Nullable MetadataServer server;
 
     SimulatedMetadataServer(SimulatedLogMember logMember, MetadataSettings settings) {
         super(logMember.getHost());
         this.logMember = logMember;
         this.settings = settings;
+    }
+
+    /** Sets the settings of the next start. */
+    public void setSettings(MetadataSettings newSettings) {
+        settings = newSettings;
     }
 
     /** Returns the handle for faults of this server's log. */
