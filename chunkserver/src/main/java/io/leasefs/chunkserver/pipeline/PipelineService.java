@@ -86,6 +86,11 @@ public final class PipelineService {
         return writeStreams.size();
     }
 
+    /** Returns {@code ServerUsage.unreachable_peers}. */
+    public List<ServerEndpoint> listUnreachablePeers() {
+        return downstreamPool.listUnreachablePeers();
+    }
+
     public long getDecommissionId() {
         return decommissionId;
     }

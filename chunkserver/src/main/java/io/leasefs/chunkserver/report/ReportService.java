@@ -107,6 +107,7 @@ public final class ReportService {
                 .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())
                 .setDecommissionId(pipelineService.getDecommissionId())
+                .addAllUnreachablePeers(pipelineService.listUnreachablePeers())
                 .build();
     }
 

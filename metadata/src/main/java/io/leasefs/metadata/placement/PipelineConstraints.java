@@ -17,6 +17,7 @@ import java.util.function.LongFunction;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
+    private static final int CUT_OFF_PENALTY = 1024;
     private static final int HUNG_PENALTY = 512;
     private static final int SUSPECT_PENALTY = 256;
     private static final int DOMAIN_WITH_SILENT_SERVERS_PENALTY = 128;
@@ -78,6 +79,7 @@ final class PipelineConstraints {
         }
         return penalty
                 + penaltiesBySilentDomain.getOrDefault(candidate.getFailureDomain(), 0)
+                + (candidate.isCutOff() ? CUT_OFF_PENALTY : 0)
                 + (candidate.isHung() ? HUNG_PENALTY : 0)
                 + (candidate.isSlow() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)

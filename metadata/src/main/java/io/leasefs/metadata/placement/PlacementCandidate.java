@@ -24,6 +24,11 @@ public interface PlacementCandidate {
         return getUsage().getIsHung();
     }
 
+    /** Returns whether the server runs, but other chunk servers and it cannot connect. */
+    default boolean isCutOff() {
+        return false;
+    }
+
     /** Returns the available share of the server's capacity, from 0 to 1. */
     double getAvailableFraction();
 }

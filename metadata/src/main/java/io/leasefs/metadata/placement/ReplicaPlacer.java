@@ -97,7 +97,7 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                     || !isAllowed.test(candidate)) {
                 return CandidatePool.EXCLUDED;
             }
-            return (isSuspect.test(candidate) ? 2 * (holders.size() + 1) : 0)
+            return (isSuspect.test(candidate) || candidate.isCutOff() ? 2 * (holders.size() + 1) : 0)
                     + 2 * countInDomain(holders, candidate)
                     + (isBusy.test(candidate) || candidate.isSlow() ? 1 : 0);
         });

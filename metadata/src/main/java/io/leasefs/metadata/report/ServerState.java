@@ -20,6 +20,7 @@ public final class ServerState implements PlacementCandidate {
     ServerEndpoint readEndpoint = ServerEndpoint.getDefaultInstance();
     ServerUsage usage = ServerUsage.getDefaultInstance();
     int assignedReplicaCount;
+    boolean isCutOff;
     boolean isResponsive;
 
     /** Whether a full report has shown the server with all its disks. */
@@ -58,6 +59,15 @@ public final class ServerState implements PlacementCandidate {
     @Override
     public ServerUsage getUsage() {
         return usage;
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return isCutOff;
+    }
+
+    public void setCutOff(boolean newIsCutOff) {
+        isCutOff = newIsCutOff;
     }
 
     /** Returns the most recent stream, which may be closed. */

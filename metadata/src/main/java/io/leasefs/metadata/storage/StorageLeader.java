@@ -47,6 +47,7 @@ public final class StorageLeader implements ReportListener {
     private final long chunkSizeBytes;
     private final Decommissions decommissions;
     private final DomainMaintenance maintenance;
+    private final PeerLinkMonitor peerLinks;
     private final PositionAnnouncer announcer;
 
     StorageLeader(
@@ -73,6 +74,7 @@ public final class StorageLeader implements ReportListener {
                 context::getLeaseClockNanos,
                 context::proposeEdit);
         monitor = new ServerMonitor(scope, settings);
+        peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
@@ -128,6 +130,7 @@ public final class StorageLeader implements ReportListener {
         }
         boolean wasViewComplete = monitor.isViewComplete();
         monitor.checkServers();
+        peerLinks.runPeriodicWork();
         if (monitor.isViewComplete() && !wasViewComplete) {
             sweeper.setListener(repair);
             sweeper.startPendingSweep();
@@ -171,6 +174,7 @@ public final class StorageLeader implements ReportListener {
     public void describeStorage(ClusterStatus.Builder status) {
         restoreMonitor.describeRestore(status);
         monitor.describeServers(status);
+        peerLinks.addAlerts(status);
         CapacityAlerts.addAlerts(status, chunkSizeBytes);
         decommissions.describeDecommissions(status);
         maintenance.describeMaintenance(status);

@@ -24,9 +24,16 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
             .setHeartbeat(Empty.getDefaultInstance())
             .build();
 
+    interface Observer {
+        void onFirstResponse();
+
+        /** Reports the end. {@code isPeerUnreachable} is true if the peer fell silent, or failed before it had responded. */
+        void onDisconnect(boolean isPeerUnreachable);
+    }
+
     private final EventLoop loop;
     private final String address;
-    private final Runnable closeHandler;
+    private final Observer observer;
     private final Map<Long, PipelineStream> streams = new LinkedHashMap<>();
     private final Connection<PipelineRequest> connection;
     private final HeartbeatMonitor monitor;
@@ -34,11 +41,12 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private int unusedHeartbeatCount;
     private long probeNanos;
     private boolean isProbeUnanswered;
+    private boolean hasResponded;
 
-    PipelineConnection(EventLoop loop, Network network, String address, Runnable closeHandler) {
+    PipelineConnection(EventLoop loop, Network network, String address, Observer observer) {
         this.address = address;
         this.loop = loop;
-        this.closeHandler = closeHandler;
+        this.observer = observer;
         this.connection = network.connect(Protocols.PIPELINE, address, loop, this);
         this.monitor = HeartbeatMonitor.startForPipeline(loop, this::sendHeartbeat, this::handleSilence);
     }
@@ -112,12 +120,16 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     /** Closes the connection without a call to any listener. */
     void close() {
         streams.clear();
-        disconnect();
+        disconnect(false);
     }
 
     @Override
     public void onMessage(PipelineResponse response, ByteBuf payload) {
         monitor.recordReceive();
+        if (!hasResponded) {
+            hasResponded = true;
+            observer.onFirstResponse();
+        }
         isProbeUnanswered = false;
         PipelineStream stream = streams.get(response.getStreamId());
         if (stream == null || response.hasHeartbeat()) {
@@ -133,7 +145,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
 
     @Override
     public void onClose(Failure cause) {
-        disconnect();
+        disconnect(!hasResponded || cause.getCode() == ErrorCode.TIMEOUT);
         for (PipelineStream stream : List.copyOf(streams.values())) {
             // The listener of an earlier stream may have closed this stream.
             if (removeStream(stream)) {
@@ -144,10 +156,10 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         }
     }
 
-    private void disconnect() {
+    private void disconnect(boolean isPeerUnreachable) {
         monitor.stop();
         connection.close();
-        closeHandler.run();
+        observer.onDisconnect(isPeerUnreachable);
     }
 
     private void sendHeartbeat() {
