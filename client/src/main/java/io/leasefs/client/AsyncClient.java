@@ -104,7 +104,7 @@ public final class AsyncClient {
     }
 
     /**
-     * Creates a client that connects on first use. Streams are spread over {@code eventLoops}. If {@code
+     * Creates a client that connects on first use, or within 15 s. Streams are spread over {@code eventLoops}. If {@code
      * metadataEventLoop} is not among them, no flush waits behind a handshake with a new leader or a large response.
      */
     public AsyncClient(

@@ -58,7 +58,7 @@ public final class LeaseFsClient implements Closeable {
         this.client = parent.client.withToken(token);
     }
 
-    /** Returns a client that connects on first use. */
+    /** Returns a client that connects on first use, or within 15 s. */
     public static LeaseFsClient connect(ClientConfig config) {
         return new LeaseFsClient(config);
     }

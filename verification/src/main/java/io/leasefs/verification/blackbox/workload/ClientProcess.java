@@ -61,6 +61,8 @@ final class ClientProcess implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+        // No message leaves any more. This frees the writers' pooled buffers, which outlive an emulated process.
+        client.close();
         loopPool.close();
     }
 
