@@ -165,6 +165,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
             leaderFoundNanos = clock.getNanos();
             standbyStartNanos = loop.getNanoTime() + renewalIntervalNanos;
             calls.forEach(call -> sendCall(peer, call));
+            if (tickTimer == null) {
+                disconnectFollowers();
+            }
         }
     }
 
@@ -254,9 +257,6 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private void handleNotLeader(MetadataPeer peer, String leaderAddress) {
         if (peer.equals(leader)) {
             forgetLeader();
-        }
-        if (calls.isEmpty()) {
-            return;
         }
         if (peers.containsKey(leaderAddress) || (!leaderAddress.isEmpty() && peers.size() < MAX_PEER_COUNT)) {
             MetadataPeer namedPeer = addPeer(leaderAddress);
@@ -381,11 +381,15 @@ final class LeaderChannel implements MetadataPeer.Listener {
                 && (leader == null || leader.getSilenceNanos(nowNanos) >= PROBE_DELAY_NANOS);
         if (calls.isEmpty()) {
             tickTimer = null;
-            if (loop.getNanoTime() >= standbyEndNanos) {
-                peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
-            }
+            disconnectFollowers();
         } else {
             tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
+        }
+    }
+
+    private void disconnectFollowers() {
+        if (loop.getNanoTime() >= standbyEndNanos) {
+            peers.values().stream().filter(peer -> !peer.equals(leader)).forEach(MetadataPeer::disconnect);
         }
     }
 

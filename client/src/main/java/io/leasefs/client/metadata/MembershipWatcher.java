@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps an idle client connected to one current metadata server, leader or follower, which announces each change of the
- * members there. The checks have a random phase and open one connection each, so a failover causes no burst of
+ * Keeps an idle client connected to the leader, or meanwhile to another member, which announces each change of the
+ * members there. The checks have a random phase and try one server each, so a failover causes no burst of
  * connections. Confined to one loop.
  */
 final class MembershipWatcher {
@@ -25,6 +25,7 @@ final class MembershipWatcher {
     private List<String> memberAddresses;
     private EventLoop.Timer timer = () -> {};
     private long lastCallNanos;
+    private boolean hasAnnouncedMembers;
     private boolean isUrgent;
     private boolean isStopped;
 
@@ -44,8 +45,10 @@ final class MembershipWatcher {
     }
 
     void updateMembers(List<String> addresses) {
+        boolean isChange = hasAnnouncedMembers;
+        hasAnnouncedMembers = true;
         memberAddresses = addresses;
-        if (listMembers().stream().noneMatch(MetadataPeer::hasConnection)) {
+        if (isChange && listMembers().stream().noneMatch(MetadataPeer::hasConnection)) {
             isUrgent = true;
             scheduleCheck(URGENT_INTERVAL_NANOS);
         }
@@ -86,7 +89,9 @@ final class MembershipWatcher {
         List<MetadataPeer> members = listMembers();
         List<MetadataPeer> candidates =
                 members.stream().filter(member -> !member.hasFailed()).toList();
-        boolean isConnected = members.stream().anyMatch(MetadataPeer::hasConnection);
+        // The configured address of the leader may differ from the one in the list of members.
+        boolean isConnected = members.stream().anyMatch(MetadataPeer::hasConnection)
+                || (!isUrgent && peers.values().stream().anyMatch(MetadataPeer::isConnectedLeader));
         isUrgent &= !isConnected && !candidates.isEmpty();
         if (!isConnected) {
             candidates = candidates.isEmpty() ? new ArrayList<>(peers.values()) : candidates;

@@ -173,6 +173,11 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         return hasResponded;
     }
 
+    /** Returns whether this server answered its last ping as the leader. */
+    boolean isConnectedLeader() {
+        return connection != null && !isConnecting && !isFollower;
+    }
+
     boolean hasFailed() {
         return connectionFailure != null;
     }

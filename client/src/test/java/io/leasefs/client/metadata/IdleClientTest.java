@@ -7,6 +7,7 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import io.leasefs.testkit.servers.SimulatedServers;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +71,7 @@ class IdleClientTest extends SimulatedClientFixture {
     }
 
     @Test
-    void failoverCostsEachClientOneConnectionAtRandomTime() throws IOException {
+    void failoverCostsEachClientAtMostTwoConnectionsAtRandomTime() throws IOException {
         int clientCount = 40;
         announceMembers(0, 5);
         for (int index = 0; index < clientCount; index++) {
@@ -87,9 +89,30 @@ class IdleClientTest extends SimulatedClientFixture {
         servers.get(0).crashProcess();
         cluster.runFor(Duration.ofSeconds(60));
 
-        assertThat(connectTimesNanos).hasSize(cluster.getClients().size());
+        assertThat(connectTimesNanos)
+                .hasSizeBetween(clientCount, 2 * cluster.getClients().size());
         assertThat(Collections.max(connectTimesNanos.values()) - Collections.min(connectTimesNanos.values()))
                 .isGreaterThan(Duration.ofSeconds(3).toNanos());
+    }
+
+    /** A leader takes requests at a follower, and none at itself, for a sign that clients cannot reach it. */
+    @Test
+    void endsUpPingingOnlyTheLeader() throws IOException {
+        announceMembers(0, 5);
+        for (int index = 0; index < 10; index++) {
+            createClient();
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+        var destinations = new HashSet<SimulatedHost>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof MetadataRequest) {
+                destinations.add(envelope.destination());
+            }
+        });
+
+        cluster.runFor(Duration.ofSeconds(40));
+
+        assertThat(destinations).containsExactly(servers.get(0).getHost());
     }
 
     private SimulatedClient createClient() {
