@@ -7,6 +7,9 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
 import io.leasefs.protocol.wire.FeedResult;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.MetadataRequest;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,6 +46,13 @@ public final class FeedClient {
                                 .setPath(path)
                                 .setCreateParents(true)
                                 .setFeedOwner(owner)));
+    }
+
+    /** Returns nothing after any failure. It asks no chunk server, and needs no particular permission. */
+    public CompletableFuture<Optional<InodeStatus>> findInode(String path) {
+        return client.getMetadata()
+                .callLeader(MetadataRequest.newBuilder().setStatPath(path))
+                .handle((response, error) -> error == null ? Optional.of(response.getStatus()) : Optional.empty());
     }
 
     /** Fences the writer of one file, and does not wait for the recovery. */

@@ -22,6 +22,7 @@ final class FileOpener {
     record OpenFile(String path, AsyncWriter writer) {}
 
     private static final long RETRY_DELAY_NANOS = 1_000_000_000;
+    private static final int MAX_INDEX_GAP = 3;
 
     /** Random, so that thousands of recorders do not create their files at once. */
     private final long leadMillis = ThreadLocalRandom.current().nextLong(30_000, 90_000);
@@ -67,7 +68,7 @@ final class FileOpener {
     OpenFile takeFile(long period) throws IOException {
         CompletableFuture<OpenFile> file = nextFile;
         if (file == null || nextFilePeriod != period || file.isCompletedExceptionally()) {
-            return waitForResult(createFile(period, 0));
+            return waitForResult(createLastFile(period, 0, 0));
         }
         nextFile = null;
         return waitForResult(file);
@@ -108,7 +109,7 @@ final class FileOpener {
         // as long.
         if (nextFile == null || (nextFilePeriod != period && nextFile.isDone())) {
             discardNextFile();
-            nextFile = createFile(period, 0);
+            nextFile = createLastFile(period, 0, 0);
             nextFilePeriod = period;
             nextFileNanoTime = System.nanoTime();
         }
@@ -125,6 +126,19 @@ final class FileOpener {
     private void addClose(CompletableFuture<?> close) {
         closes.removeIf(CompletableFuture::isDone);
         closes.add(close);
+    }
+
+    /**
+     * A file that was deleted because it stayed empty leaves an unused index, which would sort before the later files. So
+     * {@code freeIndex} is used only if the indexes after it, from {@code probedIndex} on, are unused too.
+     */
+    private CompletableFuture<OpenFile> createLastFile(long period, int freeIndex, int probedIndex) {
+        if (probedIndex - freeIndex > MAX_INDEX_GAP) {
+            return createFile(period, freeIndex);
+        }
+        return feeds.findInode(names.formatPath(period, probedIndex))
+                .thenCompose(inode ->
+                        createLastFile(period, inode.isPresent() ? probedIndex + 1 : freeIndex, probedIndex + 1));
     }
 
     private CompletableFuture<OpenFile> createFile(long period, int index) {

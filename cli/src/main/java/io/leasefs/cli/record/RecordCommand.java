@@ -219,7 +219,8 @@ public final class RecordCommand extends Subcommand {
                         Path.of(System.getProperty("user.home"), ".leasefs", "spool"),
                         config.clusterId(),
                         path.toString());
-        try (Closer closer = Closer.create()) {
+        try (Closer closer = Closer.create();
+                var printer = new AcknowledgementPrinter(length -> Recorder.printAcknowledgement(stdout, length))) {
             directories.forEach(closer::register);
             var feed = new SpooledFeed(
                     directories.getFirst(),
@@ -237,7 +238,7 @@ public final class RecordCommand extends Subcommand {
                 }
                 return true;
             });
-            feed.runRecording(length -> Recorder.printAcknowledgement(stdout, length));
+            feed.runRecording(printer::printLength);
             SpoolingRecorder.getResult(drains);
         }
     }

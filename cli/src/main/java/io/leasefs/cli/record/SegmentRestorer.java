@@ -87,6 +87,7 @@ final class SegmentRestorer {
                 segment.flushTargets.add(new FlushTarget(targetOffset, entryPoint));
             }
         }
+        scanner.applySplitReplacements(log, segment.record);
         if (!segment.record.getEndReplacement().isEmpty()) {
             log.replaceBytes(segment.record.getEndReplacementOffset(), segment.record.getEndReplacement());
         }

@@ -24,6 +24,7 @@ final class SegmentScanner implements SplitListener {
     private final long streamStartOffset;
     private final List<EntryPoint> entryPoints = new ArrayList<>();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
+    private final Map<Long, ByteString> splitReplacementsByOffset = new LinkedHashMap<>();
     private long offset;
 
     SegmentScanner(SegmentRecord segment) {
@@ -106,6 +107,18 @@ final class SegmentScanner implements SplitListener {
         replacementsByOffset.clear();
     }
 
+    /** Applies the replacements that {@code segment} needs if its file lacks the start of the stream. */
+    void applySplitReplacements(SpoolLog log, SegmentRecord segment) {
+        splitReplacementsByOffset.forEach((replacedOffset, replacement) -> {
+            if (!segment.getStart().getHeader().isEmpty()
+                    && replacedOffset >= segment.getStart().getOffset()
+                    && !(segment.hasEndOffset() && replacedOffset >= segment.getEndOffset())) {
+                log.replaceBytes(replacedOffset, replacement);
+            }
+        });
+        splitReplacementsByOffset.clear();
+    }
+
     long getBoundary() {
         return streamStartOffset + scanner.getBoundary();
     }
@@ -145,5 +158,10 @@ final class SegmentScanner implements SplitListener {
     @Override
     public void replaceBytes(long streamOffset, ByteString replacement) {
         replacementsByOffset.put(streamStartOffset + streamOffset, replacement);
+    }
+
+    @Override
+    public void replaceBytesAfterSplit(long streamOffset, ByteString replacement) {
+        splitReplacementsByOffset.put(streamStartOffset + streamOffset, replacement);
     }
 }

@@ -82,8 +82,8 @@ final class SegmentUploader {
         do {
             boolean isClaimed = false;
             try {
-                if (claim.getMode() == Mode.TAKE_OVER && !isSeries) {
-                    fenceWriterWithoutSpool();
+                if (claim.getMode() != Mode.RESUME && !isSeries) {
+                    checkWriterWithoutSpool(claim.getMode());
                 }
                 waitForResult(feeds.claimFeed(owner.getName(), claim.build()));
                 isClaimed = true;
@@ -108,16 +108,25 @@ final class SegmentUploader {
         opener.closeFiles();
     }
 
-    /** Such a writer has joined a feed with a wildcard if the path has a date or number, so no claim reaches it. */
-    private void fenceWriterWithoutSpool() throws LeaseFsException {
-        try {
-            if (!FeedMembership.deriveFeedName(owner.getName()).equals(owner.getName())) {
-                waitForResult(feeds.revokeLease(owner.getName()));
-            }
-        } catch (LeaseFsException error) {
-            if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.IS_DIRECTORY) {
-                throw error;
-            }
+    /**
+     * Refuses or fences such a writer. It has joined a feed with a wildcard if the path has a date or number, so no claim
+     * reaches it.
+     */
+    private void checkWriterWithoutSpool(Mode mode) throws LeaseFsException {
+        String path = owner.getName();
+        if (FeedMembership.deriveFeedName(path).equals(path)) {
+            return;
+        }
+        FeedResult feed = waitForResult(feeds.claimFeed(path, ClaimFeed.getDefaultInstance()));
+        boolean hasWriter = waitForResult(feeds.findInode(path))
+                .filter(file -> file.getIsOpen() && !file.getIsRecovering())
+                .filter(file -> !feed.getOpenFileIdsList().contains(file.getInodeId()))
+                .isPresent();
+        if (hasWriter && mode == Mode.START) {
+            throw LeaseFsException.create(ErrorCode.LEASE_HELD, "another recorder is writing %s", path);
+        }
+        if (hasWriter) {
+            waitForResult(feeds.revokeLease(path));
         }
     }
 

@@ -212,6 +212,7 @@ final class StreamSplitter {
 
     private void handleScanResults(LiveStream live) {
         live.scanner.applyReplacements(spool.getLog(), Long.MAX_VALUE);
+        live.scanner.applySplitReplacements(spool.getLog(), live.segment.record);
         for (EntryPoint entryPoint : live.scanner.drainEntryPoints()) {
             live.lastEntryPoint = SegmentScanner.convertToPosition(entryPoint);
             live.entryBoundary = entryPoint.getFlushOffset();

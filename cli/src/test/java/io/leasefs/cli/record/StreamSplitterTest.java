@@ -150,6 +150,18 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @Test
+    void removesIndexOfWholeStreamFromLastFile() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + FRAGMENTED_MP4);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+        }
+        finishRecording();
+
+        assertThat(ByteString.copyFrom(clip).toStringUtf8().contains("mfra")).isTrue();
+        assertThat(filesById.values()).noneMatch(file -> file.toStringUtf8().contains("mfra"));
+    }
+
+    @Test
     void keepsHeaderOfStreamWithoutSecondKeyFrame() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g 1000 -b:v 600k" + UNALIGNED_MP4);
         flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);

@@ -121,7 +121,11 @@ final class FragmentedMp4Parser extends ElementParser {
                     skipDamage();
                 }
             }
-            case "mfra" -> endFragmentIfComplete();
+            case "mfra" -> {
+                // This index has the offsets of the whole stream.
+                results.replaceBytesAfterSplit(boxOffset + Integer.BYTES, ByteString.copyFromUtf8("free"));
+                endFragmentIfComplete();
+            }
             default -> {}
         }
     }

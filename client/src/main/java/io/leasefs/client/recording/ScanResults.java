@@ -105,6 +105,12 @@ final class ScanResults {
         }
     }
 
+    void replaceBytesAfterSplit(long offset, ByteString replacement) {
+        if (listener != null) {
+            listener.replaceBytesAfterSplit(offset, replacement);
+        }
+    }
+
     void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
             listener.addEntryPoint(entryPoint);

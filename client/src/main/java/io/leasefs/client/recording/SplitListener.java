@@ -11,4 +11,7 @@ public interface SplitListener {
      * {@code replacement} has the same size, and is correct with and without a split.
      */
     void replaceBytes(long offset, ByteString replacement);
+
+    /** Like {@link #replaceBytes}, for bytes that are wrong only in a file that lacks the start of the stream. */
+    default void replaceBytesAfterSplit(long offset, ByteString replacement) {}
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -258,6 +259,28 @@ class EncodedClipTest {
         stream.scanInPieces(clip, 1000);
 
         assertThat(stream.entryPoints).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    @ExpectedFailure("video in MPEG-TS declares no length, so a stream that is cut between two packets looks complete")
+    void detectsTransportStreamThatEndsInsideFrame() throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
+        stream.scanBytes(Arrays.copyOf(clip, Clips.findVideoFrames(clip).get(25) + 2 * PACKET_BYTES));
+
+        assertThat(stream.scanner.isTruncated()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the frames before a key frame of an open group of pictures depend on both files")
+    void keepsFramesOfOpenGroupsOfPictures() throws Exception {
+        byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg2video -bf 2 -g 24" + MPEG_TS);
+        stream.scanInPieces(clip, 1000);
+
+        var frames = new ArrayList<String>();
+        for (byte[] file : stream.splitAtEntryPoints()) {
+            frames.addAll(decodeFrames(file));
+        }
+        assertThat(frames).isEqualTo(decodeFrames(clip));
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.leasefs.metadata.access.Access.ToPathStatus;
 import io.leasefs.metadata.access.Access.ToReplaceableFile;
 import io.leasefs.metadata.access.Access.ToSession;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
@@ -69,15 +70,7 @@ public final class AccessPolicy {
         return switch (edit.getOperationCase()) {
             case MAKE_DIRECTORY ->
                 List.of(session, new ToPath(RECORD, edit.getMakeDirectory().getPath()));
-            case CREATE ->
-                List.of(
-                        session,
-                        new ToPath(
-                                edit.getCreate().getOverwrite()
-                                                && !edit.getCreate().getReplaceManifest()
-                                        ? WRITE
-                                        : RECORD,
-                                edit.getCreate().getPath()));
+            case CREATE -> listCreationAccess(session, edit.getCreate());
             case APPEND_PATH -> List.of(session, new ToPath(RECORD, edit.getAppendPath()));
             case FEED ->
                 List.of(
@@ -124,6 +117,15 @@ public final class AccessPolicy {
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
         };
+    }
+
+    private static List<Access> listCreationAccess(Access session, CreateFile create) {
+        Access path =
+                new ToPath(create.getOverwrite() && !create.getReplaceManifest() ? WRITE : RECORD, create.getPath());
+        return create.hasFeedOwner()
+                ? List.of(
+                        session, path, new ToPath(RECORD, create.getFeedOwner().getName()))
+                : List.of(session, path);
     }
 
     private static Access getChunkListAccess(ListChunks request) {

@@ -5,6 +5,7 @@ import static io.leasefs.protocol.wire.ErrorCode.LEASE_HELD;
 import static io.leasefs.protocol.wire.ErrorCode.LEASE_LOST;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -30,17 +31,27 @@ final class FeedEditor implements StateListener {
     private final FileEditor fileEditor;
     private final IdAllocator idAllocator;
     private final FeedSources sources;
+    private final SessionTable sessions;
+    private final TokenTable tokens;
     private Edit currentEdit = Edit.getDefaultInstance();
     private long timeMillis;
 
     /** A listener cannot remove a file in the middle of an edit. */
     private long emptyFileId;
 
-    FeedEditor(FeedTable feeds, Namespace namespace, FileEditor fileEditor, IdAllocator idAllocator) {
+    FeedEditor(
+            FeedTable feeds,
+            Namespace namespace,
+            FileEditor fileEditor,
+            IdAllocator idAllocator,
+            SessionTable sessions,
+            TokenTable tokens) {
         this.feeds = feeds;
         this.namespace = namespace;
         this.fileEditor = fileEditor;
         this.idAllocator = idAllocator;
+        this.sessions = sessions;
+        this.tokens = tokens;
         this.sources = new FeedSources(feeds, namespace);
     }
 
@@ -64,7 +75,7 @@ final class FeedEditor implements StateListener {
     FeedResult applyEdit(long sessionId, FeedEdit edit) throws LeaseFsException {
         String name = FilePath.parse(edit.getName()).toString();
         switch (edit.getOperationCase()) {
-            case CLAIM -> claimFeed(name, edit.getClaim());
+            case CLAIM -> claimFeed(name, sessionId, edit.getClaim());
             case JOIN_FILE_ID -> joinFeed(name, sessionId, edit.getJoinFileId());
             case INTERRUPTED_FILE_ID -> markInterrupted(name, sessionId, edit.getInterruptedFileId());
             case DISMISS -> {
@@ -161,10 +172,7 @@ final class FeedEditor implements StateListener {
     }
 
     private void endFile(FeedRecord.Builder feed, FileInode before, @Nullable FileInode after) {
-        List<Long> openFileIds = feed.getOpenFileIdsList().stream()
-                .filter(fileId -> fileId != before.id())
-                .toList();
-        feed.clearOpenFileIds().addAllOpenFileIds(openFileIds);
+        removeOpenFile(feed, before.id());
         boolean isAbnormal = before.isRecovering() || feed.getInterruptedFileId() == before.id();
         long length = after == null ? 0 : after.flushPoint();
         if (after != null && length == 0 && feed.getDeletesEmptyFiles()) {
@@ -193,7 +201,7 @@ final class FeedEditor implements StateListener {
         }
     }
 
-    private void claimFeed(String name, ClaimFeed claim) throws LeaseFsException {
+    private void claimFeed(String name, long sessionId, ClaimFeed claim) throws LeaseFsException {
         if (claim.getMode() == ClaimFeed.Mode.INSPECT) {
             return;
         }
@@ -210,7 +218,7 @@ final class FeedEditor implements StateListener {
                 throw createFeedHeld(name);
             }
         }
-        getFeed(name).getOpenFileIdsList().forEach(fileEditor::revokeLease);
+        fenceFiles(name, sessionId);
         FeedRecord.Builder feed = getFeed(name).toBuilder();
         if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
             feed.setChangeTimeMillis(timeMillis);
@@ -220,6 +228,34 @@ final class FeedEditor implements StateListener {
                 .setIsSeries(claim.getIsSeries())
                 .setDeletesEmptyFiles(true)
                 .build());
+    }
+
+    /** Leaves alone the files that have been moved to where the session's token cannot reach them. */
+    private void fenceFiles(String name, long sessionId) throws LeaseFsException {
+        // The root token has no entry.
+        TokenEntry token = isVersion5() ? tokens.findToken(sessions.getOwnerTokenHash(sessionId)) : null;
+        for (long fileId : getFeed(name).getOpenFileIdsList()) {
+            if (token == null || token.coversAllPaths() || isCovered(token, fileId)) {
+                fileEditor.revokeLease(fileId);
+            } else if (!getFeed(name).getDeletesEmptyFiles()) {
+                // In a claimed feed, the file would be deleted if it closed empty.
+                FeedRecord.Builder feed = getFeed(name).toBuilder();
+                removeOpenFile(feed, fileId);
+                feeds.putFeed(feed.build());
+            }
+        }
+    }
+
+    private boolean isCovered(TokenEntry token, long fileId) {
+        String path = namespace.describeInode(requireNonNull(namespace.findFile(fileId)));
+        return token.prefixes().stream().anyMatch(prefix -> (path + "/").startsWith(prefix + "/"));
+    }
+
+    private static void removeOpenFile(FeedRecord.Builder feed, long removedFileId) {
+        List<Long> openFileIds = feed.getOpenFileIdsList().stream()
+                .filter(fileId -> fileId != removedFileId)
+                .toList();
+        feed.clearOpenFileIds().addAllOpenFileIds(openFileIds);
     }
 
     /** After a restore, the feed belongs to the first recorder that claims it. */

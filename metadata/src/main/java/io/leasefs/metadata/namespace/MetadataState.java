@@ -73,7 +73,7 @@ public final class MetadataState {
         header.getServersList().forEach(chunkServers::putServer);
         header.getTokensList().forEach(tokens::loadToken);
         header.getFeedsList().forEach(feeds::putFeed);
-        feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator);
+        feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
         listeners.add(feedEditor);
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();

@@ -3,23 +3,29 @@ package io.leasefs.metadata.namespace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.ClaimFeed.Mode;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveredFile;
+import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.SetHold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -198,6 +204,33 @@ class FeedEditorTest {
 
         driver.closeFile(third, 0);
         assertThat(listStoppedFeeds()).containsExactly("/part-*.ts");
+    }
+
+    @Test
+    void takeoverFencesNoFileOutsidePrefixesOfItsToken() throws IOException {
+        claimFeed(Mode.START, PRIMARY_ID);
+        createFile("/gate/10");
+        createFile("/gate/11");
+        driver.applyRequest(EditRequest.newBuilder()
+                .setRename(Rename.newBuilder().setSourcePath("/gate/10").setTargetPath("/gate-evidence")));
+        ByteString tokenHash = Token.generateToken().computeHash();
+        driver.applyEdit(Edit.newBuilder()
+                .setCreateToken(
+                        Permission.createRecord("gate", tokenHash, Set.of(Permission.RECORD), List.of("/gate"))));
+        long sessionId = driver.applyEdit(Edit.newBuilder()
+                        .setOpenSession(Empty.getDefaultInstance())
+                        .setOwnerTokenHash(tokenHash))
+                .getSession()
+                .getSessionId();
+        Edit.Builder takeover = driver.createEdit(EditRequest.newBuilder()
+                .setFeed(FeedEdit.newBuilder()
+                        .setName(NAME)
+                        .setClaim(ClaimFeed.newBuilder().setMode(Mode.TAKE_OVER).setRecorderId(STANDBY_ID))));
+        takeover.getClientEditBuilder().setSessionId(sessionId);
+        driver.applyEdit(takeover);
+
+        assertThat(driver.getFile("/gate/11").isRecovering()).isTrue();
+        assertThat(driver.getFile("/gate-evidence").isRecovering()).isFalse();
     }
 
     private List<String> listStoppedFeeds() {

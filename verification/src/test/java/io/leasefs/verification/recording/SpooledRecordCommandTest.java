@@ -355,6 +355,9 @@ class SpooledRecordCommandTest {
         RunningCommand recorder = cluster.commands().startCommand("record", numberedPath);
         recorder.writeInput(CONTENT.generateBytes(0, 1000));
         recorder.waitForAcknowledgement(1000);
+        cluster.commands()
+                .runCommand("record", numberedPath, "--spool-directory=" + spool)
+                .assertFailure("another recorder is writing");
 
         cluster.commands()
                 .runWithInput(
@@ -367,6 +370,16 @@ class SpooledRecordCommandTest {
         cluster.waitUntilClosed(numberedPath);
         recorder.writeInput(new byte[1]);
         recorder.waitForExit().assertFailure("lease lost");
+        assertRecorded(1500);
+    }
+
+    @Test
+    void reusesNoSuffixBeforeExistingFile() throws Exception {
+        cluster.writeFile(directory + "/log_001.bin", CONTENT, 1000);
+        cluster.commands()
+                .runWithInput(CONTENT.generateBytes(1000, 500), "record", path, "--spool-directory=" + spool)
+                .assertSuccess();
+
         assertRecorded(1500);
     }
 
