@@ -92,14 +92,14 @@ groups:
           summary: The certificate expires within 30 days. Run leasefs credentials renew.
 
       - alert: LeaseFsServiceRefused
-        expr: leasefs_alert{kind=~"too_few_chunk_servers|cluster_full|metadata_disk_full|metadata_loss"}
+        expr: leasefs_alert{kind=~"too_few_chunk_servers|cluster_full|namespace_full|metadata_disk_full|metadata_loss"}
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The cluster refuses new recordings. leasefs admin status prints the remedy.
 
       - alert: LeaseFsOperatorNeeded
-        expr: leasefs_alert{kind!~"too_few_chunk_servers|chunks_under_replicated|space_low|certificate_expiring|recording_stalled|feed_.*|cluster_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining|maintenance"}
+        expr: leasefs_alert{kind!~"too_few_chunk_servers|chunks_under_replicated|space_low|certificate_expiring|recording_stalled|feed_.*|cluster_full|namespace_full|metadata_disk_full|metadata_loss|chunks_missing|view_incomplete|recovery_.*|server_draining|maintenance"}
         for: 10m
         labels: {severity: warning}
         annotations:

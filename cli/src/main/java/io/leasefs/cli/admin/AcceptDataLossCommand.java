@@ -36,12 +36,18 @@ final class AcceptDataLossCommand extends ConnectedCommand {
         String leaderAddress = connection.waitForLeaderAddress();
         List<StuckRecovery> recoveries = listStuckRecoveries(connection, leaderAddress);
         for (StuckRecovery recovery : recoveries) {
-            if (paths.stream().anyMatch(path -> matchesPath(recovery, path))
-                    && (isDryRun
-                            || trySendCommand(
-                                    connection,
-                                    leaderAddress,
-                                    AdminRequest.newBuilder().setAcceptDataLossFileId(recovery.getFileId())))) {
+            if (paths.stream().noneMatch(path -> matchesPath(recovery, path))) {
+                continue;
+            }
+            if (!recovery.getRefusal().isEmpty()) {
+                reportFailure(new IOException(recovery.getPath() + " cannot be closed now. " + recovery.getRefusal()));
+            } else if (isDryRun
+                    || trySendCommand(
+                            connection,
+                            leaderAddress,
+                            AdminRequest.newBuilder()
+                                    .setAcceptDataLossFileId(recovery.getFileId())
+                                    .setMinAvailableLength(recovery.getAvailableLength()))) {
                 stdout.printLine(
                         "%s %s: %d bytes available, %d known to be flushed. %s",
                         isDryRun ? "Would close" : "Closed",
@@ -57,12 +63,8 @@ final class AcceptDataLossCommand extends ConnectedCommand {
             }
             if (isRecursive) {
                 stdout.printLine("No file below %s is stuck in lease recovery.", path);
-            } else if (isDryRun) {
-                reportFailure(new IOException(path + " is not stuck in lease recovery"));
             } else {
-                // A recovery is listed only after it has waited for 2 s.
-                trySendCommand(
-                        connection, leaderAddress, AdminRequest.newBuilder().setAcceptDataLossPath(path.toString()));
+                reportFailure(new IOException(path + " is not in lease recovery, or its recovery is not stuck"));
             }
         }
     }

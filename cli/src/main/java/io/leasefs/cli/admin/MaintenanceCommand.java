@@ -2,7 +2,6 @@ package io.leasefs.cli.admin;
 
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.AdminRequest;
-import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
 import io.leasefs.protocol.wire.StorageStatus;
@@ -83,18 +82,14 @@ final class MaintenanceCommand {
                     return;
                 }
                 Maintenance maintenance = storage.getMaintenance().getMaintenance();
-                List<String> absentNames = Redundancy.listAbsentServers(storage).stream()
-                        .filter(server -> server.getFailureDomain().equals(maintenance.getFailureDomain()))
-                        .map(ChunkServerStatus::getName)
-                        .toList();
-                if (isImmediate || absentNames.isEmpty()) {
+                List<String> problems = Redundancy.listMaintenanceProblems(storage, maintenance.getFailureDomain());
+                if (isImmediate || problems.isEmpty()) {
                     connection.retryCommand(
                             AdminRequest.newBuilder().setEndMaintenanceId(maintenance.getId()), deadline);
                     stdout.printLine("Failure domain %s is in service.", maintenance.getFailureDomain());
                     return;
                 }
-                deadline.waitForNextPoll("chunk servers %s are not live; --now ends the maintenance without them"
-                        .formatted(absentNames));
+                deadline.waitForNextPoll(String.join("; ", problems) + "; --now ends the maintenance without them");
             }
         }
     }

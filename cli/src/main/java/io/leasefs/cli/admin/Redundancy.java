@@ -37,6 +37,38 @@ final class Redundancy {
         long chunkCount = storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount();
         if (chunkCount > 0) {
             problems.add(chunkCount + " chunks lack three current replicas");
+        } else if (storage.getIsSweepPending()) {
+            problems.add("the leader is checking the replicas of its chunks");
+        }
+        if (storage.getStuckRecoveryCount() > 0) {
+            problems.add(storage.getStuckRecoveryCount() + " files are stuck in lease recovery");
+        }
+        return problems;
+    }
+
+    /** Returns what has not returned from the maintenance of {@code domain}. A disk is not missed once repair has replaced it. */
+    static List<String> listMaintenanceProblems(StorageStatus storage, String domain) {
+        boolean mayLackReplicas = !storage.getIsViewComplete()
+                || storage.getIsSweepPending()
+                || storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount() > 0;
+        List<String> absentNames = new ArrayList<>();
+        List<String> offlineDisks = new ArrayList<>();
+        for (ChunkServerStatus server : storage.getServersList()) {
+            if (!server.getFailureDomain().equals(domain)) {
+                continue;
+            }
+            if (server.getState() != ChunkServerStatus.State.LIVE) {
+                absentNames.add(server.getName());
+            } else if (mayLackReplicas) {
+                server.getFailedDisksList().forEach(disk -> offlineDisks.add(disk + " of " + server.getName()));
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        if (!absentNames.isEmpty()) {
+            problems.add("chunk servers %s are not live".formatted(absentNames));
+        }
+        if (!offlineDisks.isEmpty()) {
+            problems.add("disks %s are offline".formatted(offlineDisks));
         }
         return problems;
     }
@@ -48,7 +80,7 @@ final class Redundancy {
     }
 
     /** Returns the chunk servers that are neither live nor declared dead. */
-    static List<ChunkServerStatus> listAbsentServers(StorageStatus storage) {
+    private static List<ChunkServerStatus> listAbsentServers(StorageStatus storage) {
         return storage.getServersList().stream()
                 .filter(server -> server.getState() == ChunkServerStatus.State.SILENT
                         || server.getState() == ChunkServerStatus.State.REPORTING)

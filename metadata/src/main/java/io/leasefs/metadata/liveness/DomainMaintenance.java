@@ -2,6 +2,7 @@ package io.leasefs.metadata.liveness;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.report.AvailabilityScan;
 import io.leasefs.metadata.report.LeaderScope;
@@ -47,6 +48,7 @@ public final class DomainMaintenance {
     private long nextScanNanos;
     private long dependentChunkCount;
     private @Nullable AvailabilityScan scan;
+    private @Nullable TrackedChunkScan trackedScan;
 
     public DomainMaintenance(LeaderScope scope, BooleanSupplier isViewComplete, LocationSweeper sweeper) {
         this.scope = scope;
@@ -77,17 +79,21 @@ public final class DomainMaintenance {
             expiryNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
             scope.proposeEdit(Edit.newBuilder().setEndMaintenanceId(maintenance.getId()), _ -> {});
         }
-        if (scan != null && scan.isFinished()) {
-            dependentChunkCount = scan.getDependentChunkCount();
+        if (scan == null && trackedScan != null && trackedScan.isFinished()) {
+            // It comes second, because a replica that is sealed meanwhile moves from the tracked ones to the table.
+            scan = sweeper.startAvailabilityScan(ServerState::isInMaintenance);
         }
-        if (scan != null && (scan.isOutdated() || (scan.isFinished() && dependentChunkCount > 0))) {
+        if (isScanFinished()) {
+            dependentChunkCount = countDependentChunks();
+        }
+        if (scan != null && (scan.isOutdated() || (isScanFinished() && dependentChunkCount > 0))) {
             discardScan();
             nextScanNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
         }
-        if (scan == null
+        if (trackedScan == null
                 && scope.getNanos() >= nextScanNanos
                 && findPrerequisite().isEmpty()) {
-            scan = sweeper.startAvailabilityScan(ServerState::isInMaintenance);
+            trackedScan = TrackedChunkScan.startScan(scope);
         }
     }
 
@@ -133,7 +139,17 @@ public final class DomainMaintenance {
         }
     }
 
+    private boolean isScanFinished() {
+        return scan != null && scan.isFinished();
+    }
+
+    private long countDependentChunks() {
+        return requireNonNull(scan).getDependentChunkCount()
+                + requireNonNull(trackedScan).getDependentChunkCount();
+    }
+
     private void discardScan() {
+        trackedScan = null;
         if (scan != null) {
             scan.cancelScan();
             scan = null;
@@ -161,7 +177,7 @@ public final class DomainMaintenance {
     }
 
     private String describeScan() {
-        if (scan != null && scan.isFinished() && scan.getDependentChunkCount() == 0 && !scan.isOutdated()) {
+        if (scan != null && scan.isFinished() && countDependentChunks() == 0 && !scan.isOutdated()) {
             return "";
         }
         return dependentChunkCount > 0

@@ -29,6 +29,11 @@ public final class IdAllocator {
         return generation;
     }
 
+    /** Returns the generation of this log before its last raise, or 0. */
+    public int getPreviousGeneration() {
+        return earlierInodeIdLimits.isEmpty() ? 0 : (int) (earlierInodeIdLimits.topLong() >>> ID_GENERATION_SHIFT);
+    }
+
     /** Returns whether this log issued {@code inodeId}. An issued id without an inode belongs to a deleted one. */
     public boolean isInodeIdIssued(long inodeId) {
         long idGeneration = inodeId >>> ID_GENERATION_SHIFT;

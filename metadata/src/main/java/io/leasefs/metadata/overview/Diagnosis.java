@@ -43,6 +43,7 @@ public final class Diagnosis {
             "cluster_full",
             "metadata_disk_full",
             "metadata_loss",
+            "namespace_full",
             "recovery_data_missing",
             "recovery_waits_for_copy",
             "recovery_waits_for_servers",
@@ -147,16 +148,13 @@ public final class Diagnosis {
         // The alert of a maintenance explains the absence of its servers.
         List<String> downNames = servers.stream()
                 .filter(server -> !isConnected(server))
-                .filter(server -> !storage.hasMaintenance()
-                        || !server.getFailureDomain()
-                                .equals(storage.getMaintenance()
-                                        .getMaintenance()
-                                        .getFailureDomain()))
+                .filter(server -> !isInMaintenance(storage, server))
                 .map(ChunkServerStatus::getName)
                 .toList();
         long usableCount = servers.stream()
                 .filter(server ->
                         isConnected(server) && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
+                .filter(server -> !isInMaintenance(storage, server))
                 .count();
         if (usableCount < Protocols.REPLICA_COUNT) {
             addFinding(
@@ -191,6 +189,12 @@ public final class Diagnosis {
                     "%d%% of the space that replicas can use is free.".formatted((int) (availableShare * 100)),
                     "Add chunk servers, shorten retention periods, or delete files.");
         }
+    }
+
+    private static boolean isInMaintenance(StorageStatus storage, ChunkServerStatus server) {
+        return storage.hasMaintenance()
+                && server.getFailureDomain()
+                        .equals(storage.getMaintenance().getMaintenance().getFailureDomain());
     }
 
     private void checkChunks(StorageStatus storage) {

@@ -20,6 +20,10 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
     private static final Comparator<Progress> SHORTEST_FIRST =
             Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
 
+    long countReplicas() {
+        return streamReplicas().count();
+    }
+
     boolean hasReplica() {
         return streamReplicas().findAny().isPresent();
     }
@@ -51,7 +55,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
             return true;
         }
         long endOffset = mergeExtents().getEndOffset();
-        boolean acceptsTornTail = streamReplicas().count() == Protocols.REPLICA_COUNT;
+        boolean acceptsTornTail = countReplicas() == Protocols.REPLICA_COUNT;
         return isComplete
                 && streamReplicas()
                         .map(FenceResult::getDamage)

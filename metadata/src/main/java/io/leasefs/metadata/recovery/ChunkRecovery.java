@@ -52,6 +52,19 @@ final class ChunkRecovery {
         return new ChunkRecovery(scope, chunkId.fileId(), version, chunk.build());
     }
 
+    boolean isSealedQuery() {
+        return pipelineId == PipelineIds.MATCH_BY_VERSION;
+    }
+
+    boolean isSealedQueryOf(long sealedVersion, List<ReportStream> holders) {
+        return isSealedQuery()
+                && version == sealedVersion
+                && members.stream()
+                        .map(member -> member.storageId)
+                        .toList()
+                        .equals(holders.stream().map(ReportStream::getStorageId).toList());
+    }
+
     long getVersion() {
         return version;
     }
@@ -86,7 +99,9 @@ final class ChunkRecovery {
     void recordAnswer(ReportStream stream, FenceResult answer) {
         for (Member member : members) {
             if (member.stream == stream && answer.getVersion() == version) {
-                member.answer = answer;
+                // Sealed replicas of one version can differ in length after a restore, so none bounds the others.
+                member.answer =
+                        isSealedQuery() ? answer.toBuilder().clearIsContinuous().build() : answer;
             }
         }
     }
@@ -152,6 +167,25 @@ final class ChunkRecovery {
                 } else if (stream != null) {
                     names.add(stream.getServer().getHello().getName());
                 }
+            }
+        }
+        return names;
+    }
+
+    /** Returns the names of the members without any answer that are connected, or silent and not declared dead. */
+    List<String> listUnansweredServers(boolean isResponsive) {
+        List<String> names = new ArrayList<>();
+        for (Member member : members) {
+            ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
+            ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
+            if (member.answer == null && isResponsive && stream != null) {
+                names.add(stream.getServer().getHello().getName());
+            } else if (member.answer == null
+                    && !isResponsive
+                    && stream == null
+                    && record != null
+                    && !record.getIsDead()) {
+                names.add(record.getName());
             }
         }
         return names;

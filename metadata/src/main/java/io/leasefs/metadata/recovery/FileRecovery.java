@@ -4,6 +4,7 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
@@ -15,15 +16,19 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,35 +44,51 @@ final class FileRecovery {
     private static final long ANSWER_TIMEOUT_NANOS = 1_000_000_000;
 
     private static final long ALERT_DELAY_NANOS = 2_000_000_000;
+    /** A chunk server that joined after the backup is unknown until it reconnects, which it tries every second. */
+    private static final long RESTORE_DELAY_NANOS = 2_000_000_000;
+
     private static final int MIN_HOLDER_COUNT = 2;
 
     private final LeaderScope scope;
     private final FileInode file;
     private final long startNanos;
-    private final boolean isRestored;
+    /** Null unless a raise of the generation started this recovery. */
+    private final @Nullable RestoredChunks restoredChunks;
+
     private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
-    private final SealedFlushPointSearch sealedSearch;
+    private final AcceptedLoss loss;
     private @Nullable RecoveryDecision decision;
-    private boolean acceptsLoss;
     private boolean isEditInFlight;
 
-    FileRecovery(LeaderScope scope, FileInode file) {
+    FileRecovery(LeaderScope scope, FileInode file, RestoredChunks restoredChunks) {
         this.scope = scope;
         this.file = file;
-        sealedSearch = new SealedFlushPointSearch(scope, file);
-        startNanos = scope.getNanos();
-        isRestored = RestoredChunks.isRestored(file);
+        this.restoredChunks = RestoredChunks.isRestored(file) ? restoredChunks : null;
+        loss = new AcceptedLoss(scope, file);
+        startNanos = scope.getNanos() + (this.restoredChunks == null ? 0 : RESTORE_DELAY_NANOS);
     }
 
     long getEpoch() {
         return file.epoch();
     }
 
-    void acceptLoss(String path) throws LeaseFsException {
-        if (isWaiting() && decideWithLoss() == null) {
-            throw LeaseFsException.create(ErrorCode.REPLICA_UNAVAILABLE, "%s", describeSearch(path));
+    /** Closes the waiting file at {@code path} as {@link #previewDataLoss} shows, if that keeps {@code minLength} bytes. */
+    void acceptLoss(String path, long minLength, boolean isViewComplete, Consumer<MetadataResponse> callback)
+            throws LeaseFsException {
+        StuckRecovery preview = previewDataLoss(path, isViewComplete);
+        if (!preview.getRefusal().isEmpty()) {
+            throw LeaseFsException.create(
+                    ErrorCode.REPLICA_UNAVAILABLE, "%s cannot be closed now. %s", path, preview.getRefusal());
         }
-        acceptsLoss = true;
+        if (preview.getAvailableLength() < minLength) {
+            throw LeaseFsException.create(
+                    ErrorCode.REPLICA_UNAVAILABLE,
+                    "%s was not closed, because only %d of the expected %d bytes are available now",
+                    path,
+                    preview.getAvailableLength(),
+                    minLength);
+        }
+        proposeFinish(requireNonNull(loss.decideClose(listEvidence())), true, callback);
     }
 
     void recordAnswer(ReportStream stream, FenceResult answer) {
@@ -75,7 +96,7 @@ final class FileRecovery {
         if (chunk != null) {
             chunk.recordAnswer(stream, answer);
         } else {
-            sealedSearch.recordAnswer(answer);
+            loss.recordAnswer(answer);
         }
     }
 
@@ -90,78 +111,90 @@ final class FileRecovery {
      * @param copies null while the view is incomplete
      */
     void advanceRecovery(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
-        if (isEditInFlight || (isRestored && copies == null && !acceptsLoss)) {
+        if (isEditInFlight || (restoredChunks != null && (copies == null || scope.getNanos() < startNanos))) {
             return;
         }
         for (AddChunk chunk : file.getOpenChunks()) {
-            chunksByIndex.computeIfAbsent(
-                    chunk.getChunkIndex(),
-                    _ -> isRestored
-                            ? RestoredChunks.createRecovery(scope, file, chunk)
-                            : new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
+            ChunkRecovery current = chunksByIndex.get(chunk.getChunkIndex());
+            if (restoredChunks != null) {
+                chunksByIndex.put(chunk.getChunkIndex(), restoredChunks.updateRecovery(file, chunk, current));
+            } else if (current == null) {
+                chunksByIndex.put(chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
+            }
         }
         chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
         if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
             return;
         }
-        decision =
-                RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), listEvidence(), false);
-        if (!(decision instanceof CloseFile) && decideWithLoss() == null) {
-            sealedSearch.advanceSearch();
-            return;
+        List<ChunkEvidence> evidence = listEvidence();
+        decision = RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, false);
+        if (decision instanceof CloseFile closeFile && replicateExtents(closeFile, copies, onCopyEnd)) {
+            proposeFinish(closeFile, false, _ -> {});
+        } else {
+            loss.prepareDecision(evidence);
         }
-        if (!((acceptsLoss ? decideWithLoss() : decision) instanceof CloseFile closeFile)) {
-            return;
-        }
+    }
+
+    /** Starts the copies that the close needs, and returns whether it needs none. */
+    private boolean replicateExtents(CloseFile closeFile, @Nullable CopyScheduler copies, Runnable onCopyEnd) {
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
-            // The close may make uncommitted bytes visible. It waits until at least two servers hold them.
-            if (!acceptsLoss && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
+            // The close may make uncommitted bytes visible. Those of a sealed replica were visible in the lost log.
+            if (!chunk.isSealedQuery() && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
                 isReplicated = false;
                 if (copies != null) {
                     chunk.startCopy(seal, copies, onCopyEnd);
                 }
             }
         }
-        if (isReplicated) {
-            proposeFinish(closeFile);
-        }
+        return isReplicated;
     }
 
-    /** Returns how the file closes if its loss is accepted, or null until the last flush point of its sealed chunks is known. */
-    private @Nullable CloseFile decideWithLoss() {
-        long sealedLength = file.extents().getLength();
-        var closeFile =
-                (CloseFile) RecoveryDecision.decideRecovery(sealedLength, file.flushPoint(), listEvidence(), true);
-        if (closeFile.length() >= Math.min(sealedLength, file.flushPoint())) {
-            return closeFile;
-        }
-        return sealedSearch.isFinished() ? new CloseFile(sealedSearch.getFlushPoint(), List.of()) : null;
-    }
-
-    /** Leaves out each chunk of a restored file that no server has, because the lost log deleted it. */
+    /** Leaves out each chunk of a restored file that no server can have, because the lost log deleted it. */
     private List<ChunkEvidence> listEvidence() {
-        return chunksByIndex.values().stream()
-                .map(ChunkRecovery::getEvidence)
-                .filter(chunk -> !(isRestored && chunk.isComplete() && !chunk.hasReplica()))
-                .toList();
+        if (restoredChunks == null) {
+            return chunksByIndex.values().stream()
+                    .map(ChunkRecovery::getEvidence)
+                    .toList();
+        }
+        List<ChunkEvidence> chunks = new ArrayList<>();
+        for (ChunkRecovery chunk : chunksByIndex.values()) {
+            var evidence = new ChunkEvidence(
+                    chunk.getChunkIndex(),
+                    chunk.getEvidence().answers(),
+                    listAwaitedServers(chunk).isEmpty());
+            if (evidence.hasReplica() || !evidence.isComplete() || chunk.isSealedQuery()) {
+                chunks.add(evidence);
+            }
+        }
+        return chunks;
+    }
+
+    /** If a pipeline member lacks a restored chunk, the lost log may have moved that chunk to any server. */
+    private List<String> listAwaitedServers(ChunkRecovery chunk) {
+        List<String> memberNames = chunk.listAwaitedServers();
+        return restoredChunks == null
+                        || !memberNames.isEmpty()
+                        || chunk.getEvidence().countReplicas() >= (chunk.isSealedQuery() ? 1 : Protocols.REPLICA_COUNT)
+                ? memberNames
+                : restoredChunks.listUnreportedServers();
     }
 
     /** Returns what {@link #acceptLoss} would keep of the file at {@code path}. The recovery must be waiting. */
-    StuckRecovery previewDataLoss(String path) {
-        CloseFile closeFile = decideWithLoss();
+    StuckRecovery previewDataLoss(String path, boolean isViewComplete) {
+        List<ChunkEvidence> evidence = listEvidence();
+        loss.measurePrefix();
+        CloseFile closeFile = loss.decideClose(evidence);
         return StuckRecovery.newBuilder()
                 .setFileId(file.id())
                 .setPath(path)
                 .setAvailableLength(closeFile == null ? 0 : closeFile.length())
-                .setKnownFlushPoint(listEvidence().stream()
+                .setKnownFlushPoint(evidence.stream()
                         .mapToLong(ChunkEvidence::findMaxFlushPoint)
                         .reduce(file.flushPoint(), Math::max))
-                .setCause(
-                        closeFile == null
-                                ? describeSearch(path)
-                                : describeWait(path).getCause())
+                .setCause(describeWait(path).getCause())
+                .setRefusal(Strings.nullToEmpty(loss.findRefusal(chunksByIndex.values(), evidence, isViewComplete)))
                 .build();
     }
 
@@ -177,9 +210,7 @@ final class FileRecovery {
                         "recovery_waits_for_servers",
                         "The recovery of %s waits for %s, which may hold the longest replica of chunk %d."
                                 .formatted(
-                                        path,
-                                        joinNames(chunksByIndex.get(chunkIndex).listAwaitedServers()),
-                                        chunkIndex),
+                                        path, joinNames(listAwaitedServers(chunksByIndex.get(chunkIndex))), chunkIndex),
                         "Restore those servers and their offline disks. If a server is destroyed, run `leasefs admin remove-server NAME`; if a disk is, replace it. "
                                 + acceptLoss);
             case ReplicasLost(int chunkIndex) ->
@@ -209,16 +240,11 @@ final class FileRecovery {
         };
     }
 
-    private String describeSearch(String path) {
-        return "%s cannot be closed until a holder of sealed chunk %d reports its last flush point."
-                .formatted(path, sealedSearch.getChunkIndex());
-    }
-
     boolean isWaiting() {
         return decision != null && !isEditInFlight && scope.getNanos() - startNanos >= ALERT_DELAY_NANOS;
     }
 
-    private void proposeFinish(CloseFile closeFile) {
+    private void proposeFinish(CloseFile closeFile, boolean acceptsLoss, Consumer<MetadataResponse> callback) {
         isEditInFlight = true;
         FinishRecovery.Builder finish = FinishRecovery.newBuilder()
                 .setFileId(file.id())
@@ -226,7 +252,7 @@ final class FileRecovery {
                 .setLength(closeFile.length())
                 .addAllSeals(closeFile.seals())
                 .setAcceptsLoss(acceptsLoss);
-        if (isRestored) {
+        if (restoredChunks != null) {
             chunksByIndex
                     .values()
                     .forEach(chunk -> finish.putVersionsByChunkIndex(chunk.getChunkIndex(), chunk.getVersion()));
@@ -240,6 +266,7 @@ final class FileRecovery {
                         file.id(),
                         response.getFailure().getMessage());
             }
+            callback.accept(response);
         });
     }
 }

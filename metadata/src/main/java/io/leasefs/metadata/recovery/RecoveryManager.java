@@ -1,6 +1,5 @@
 package io.leasefs.metadata.recovery;
 
-import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.Namespace;
@@ -40,8 +39,7 @@ public final class RecoveryManager {
     private final PacedWork polls;
     private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
     private final WorkQueue<Long> readyFileIds;
-    private final Long2ObjectLinkedOpenHashMap<Consumer<MetadataResponse>> operatorCallbacks =
-            new Long2ObjectLinkedOpenHashMap<>();
+    private final RestoredChunks restoredChunks;
     private long startedCount;
     private boolean isClosed;
 
@@ -50,6 +48,7 @@ public final class RecoveryManager {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.copies = copies;
+        restoredChunks = new RestoredChunks(scope);
         polls = new PacedWork(scope.loop(), this::pollFiles);
         readyFileIds = new WorkQueue<>(scope.loop(), MAX_FILES_PER_STEP, this::advanceRecovery);
         for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
@@ -60,8 +59,6 @@ public final class RecoveryManager {
     public void close() {
         isClosed = true;
         readyFileIds.close();
-        operatorCallbacks.values().forEach(callback -> callback.accept(Responses.NOT_LEADER));
-        operatorCallbacks.clear();
     }
 
     /** Follows a committed change. {@code file} is null if the file is deleted. */
@@ -69,16 +66,12 @@ public final class RecoveryManager {
         FileRecovery recovery = recoveries.get(fileId);
         if (file != null && file.isRecovering()) {
             if (recovery == null || recovery.getEpoch() != file.epoch()) {
-                recoveries.put(fileId, new FileRecovery(scope, file));
+                recoveries.put(fileId, new FileRecovery(scope, file, restoredChunks));
                 startedCount++;
                 readyFileIds.addItem(fileId);
             }
         } else if (recovery != null) {
             recoveries.remove(fileId);
-            Consumer<MetadataResponse> callback = operatorCallbacks.remove(fileId);
-            if (callback != null) {
-                scope.loop().execute(() -> callback.accept(Responses.SUCCESS));
-            }
         }
     }
 
@@ -113,18 +106,19 @@ public final class RecoveryManager {
         return !isClosed;
     }
 
-    /** Closes a file that is in recovery with the bytes that are available, and then calls back. */
-    public void acceptDataLoss(FileInode file, Consumer<MetadataResponse> callback) throws LeaseFsException {
+    /** Closes a file that is stuck in recovery with the available bytes, if they are at least {@code minLength}. */
+    public void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)
+            throws LeaseFsException {
         FileRecovery recovery = recoveries.get(file.id());
-        if (recovery == null) {
+        String path = describeFile(file.id());
+        if (recovery == null || !recovery.isWaiting()) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT,
-                    "%s is not in lease recovery",
-                    scope.state().getNamespace().describeInode(file));
+                    "%s is not %sin lease recovery",
+                    path,
+                    recovery == null ? "" : "stuck ");
         }
-        recovery.acceptLoss(describeFile(file.id()));
-        operatorCallbacks.merge(file.id(), callback, Consumer::andThen);
-        readyFileIds.addItem(file.id());
+        recovery.acceptLoss(path, minLength, isViewComplete.getAsBoolean(), callback);
     }
 
     public RecoveryPage listStuckRecoveries(long afterFileId) {
@@ -137,7 +131,8 @@ public final class RecoveryManager {
         RecoveryPage.Builder page = RecoveryPage.newBuilder();
         for (int pageBytes = 0; fileIds.hasNext() && pageBytes < MAX_PAGE_BYTES; ) {
             long fileId = fileIds.nextLong();
-            StuckRecovery recovery = recoveries.get(fileId).previewDataLoss(describeFile(fileId));
+            StuckRecovery recovery =
+                    recoveries.get(fileId).previewDataLoss(describeFile(fileId), isViewComplete.getAsBoolean());
             page.addRecoveries(recovery);
             pageBytes += recovery.getSerializedSize();
         }

@@ -1,42 +1,123 @@
 package io.leasefs.metadata.recovery;
 
+import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recovery of chunks that were open when the generation was raised. The lost part of the log may have sealed such
- * a chunk and moved its replicas, or sealed it empty and deleted them.
+ * a chunk and moved its replicas to any server, or sealed it empty and deleted them.
  *
- * <p>Invariant: their replicas keep a version of an earlier generation. Those that the recovery cuts off therefore
- * count as unknown, and are kept.
+ * <p>Invariant: their replicas keep a version that the lost log issued. Those that the recovery cuts off therefore
+ * count as unknown and are kept, and a later backup still matches them.
  */
 final class RestoredChunks {
-    private RestoredChunks() {}
+    private static final long FIRST_EPOCH = 1;
+
+    private final LeaderScope scope;
+    private List<String> unreportedNames = List.of();
+    private long listedNanos = -1;
+
+    RestoredChunks(LeaderScope scope) {
+        this.scope = scope;
+    }
 
     /** Returns whether a raise of the generation started the recovery of {@code file}. Otherwise the previous epoch is a lease grant of the same generation. */
     static boolean isRestored(FileInode file) {
-        return IdAllocator.getEpochGeneration(file.epoch() - 1) < IdAllocator.getEpochGeneration(file.epoch());
+        return getEpochGeneration(file.epoch() - 1) < getEpochGeneration(file.epoch());
     }
 
-    /** Recovers from the sealed replicas if there are any, and from the pipeline otherwise. Needs a complete view. */
-    static ChunkRecovery createRecovery(LeaderScope scope, FileInode file, AddChunk chunk) {
-        List<TrackedReplica> sealedReplicas =
-                scope.replicas().getReplicas(new ChunkId(file.id(), chunk.getChunkIndex())).trackedReplicas().stream()
-                        .filter(replica -> replica.getState() == ReplicaState.SEALED)
-                        .toList();
-        if (sealedReplicas.isEmpty()) {
-            return new ChunkRecovery(scope, file.id(), file.epoch() - 1, chunk);
+    /**
+     * Recovers from the sealed replicas once any is reported, and from the pipeline until then.
+     *
+     * @param current is returned if the reports still agree with it
+     */
+    ChunkRecovery updateRecovery(FileInode file, AddChunk chunk, @Nullable ChunkRecovery current) {
+        var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
+        List<TrackedReplica> replicas = scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
+                .filter(replica -> replica.getVersion() < file.epoch())
+                .toList();
+        long pipelineVersion = replicas.stream()
+                .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
+                .mapToLong(TrackedReplica::getVersion)
+                .reduce(FIRST_EPOCH, Math::max);
+        List<TrackedReplica> sealedReplicas = replicas.stream()
+                .filter(replica ->
+                        replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
+                .toList();
+        OptionalLong sealedVersion = selectSealedVersion(sealedReplicas, pipelineVersion);
+        if (sealedVersion.isPresent()) {
+            long version = sealedVersion.getAsLong();
+            List<ReportStream> holders = sealedReplicas.stream()
+                    .filter(replica -> replica.getVersion() == version)
+                    .map(TrackedReplica::stream)
+                    .distinct()
+                    .toList();
+            return current != null && current.isSealedQueryOf(version, holders)
+                    ? current
+                    : ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
         }
-        return ChunkRecovery.createSealedQuery(
-                scope,
-                new ChunkId(file.id(), chunk.getChunkIndex()),
-                sealedReplicas.getFirst().getVersion(),
-                sealedReplicas.stream().map(TrackedReplica::stream).toList());
+        return current != null && (current.isSealedQuery() || current.getVersion() >= pipelineVersion)
+                ? current
+                : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
+    }
+
+    /**
+     * Other restores may have given the same chunk index to other bytes. A writer of a later generation than the restored
+     * log's did so, and one of an earlier generation than the pipeline's. Release 0.2.0 gave the chunks of a restored
+     * recovery the last epoch of a generation, and cut them, so those come last.
+     */
+    private OptionalLong selectSealedVersion(List<TrackedReplica> sealedReplicas, long pipelineVersion) {
+        int restoredGeneration = scope.state().getIdAllocator().getPreviousGeneration();
+        OptionalLong writtenVersion = sealedReplicas.stream()
+                .mapToLong(TrackedReplica::getVersion)
+                .filter(version -> !isLastEpoch(version) && getEpochGeneration(version) <= restoredGeneration)
+                .filter(version -> isLastEpoch(pipelineVersion)
+                        || getEpochGeneration(version) >= getEpochGeneration(pipelineVersion))
+                .max();
+        return writtenVersion.isPresent()
+                ? writtenVersion
+                : sealedReplicas.stream()
+                        .mapToLong(TrackedReplica::getVersion)
+                        .filter(RestoredChunks::isLastEpoch)
+                        .min();
+    }
+
+    private static boolean isLastEpoch(long version) {
+        return getEpochGeneration(version + 1) != getEpochGeneration(version);
+    }
+
+    /** Returns the names of the registered or connected servers that have not reported all their disks in this term. */
+    List<String> listUnreportedServers() {
+        if (listedNanos != scope.getNanos()) {
+            listedNanos = scope.getNanos();
+            unreportedNames = Stream.concat(
+                            scope.state().getChunkServers().getServers().stream()
+                                    .filter(record ->
+                                            scope.directory().findResponsiveStream(record.getStorageId()) == null)
+                                    .map(ChunkServerRecord::getName),
+                            scope.directory().getServers().stream()
+                                    .filter(server -> server.isResponsive() && !hasReportedAllDisks(server))
+                                    .map(server -> server.getHello().getName()))
+                    .distinct()
+                    .toList();
+        }
+        return unreportedNames;
+    }
+
+    private boolean hasReportedAllDisks(ServerState server) {
+        return server.getStream().isCaughtUp(scope.term()) && server.getUsage().getFailedDisksCount() == 0;
     }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last flush point within the sealed chunks of a file, which only their packets record. A file ends there if an
- * operator accepts the loss of every later flush point. It asks the holders of one chunk at a time, from the last one on.
+ * operator accepts the loss of every later flush point. It asks the holders of one chunk at a time, from {@code endOffset}
+ * backwards.
  */
 final class SealedFlushPointSearch {
     private static final long ANSWER_TIMEOUT_NANOS = 5_000_000_000L;
@@ -22,10 +23,10 @@ final class SealedFlushPointSearch {
     private long flushPoint;
     private @Nullable ChunkRecovery query;
 
-    SealedFlushPointSearch(LeaderScope scope, FileInode file) {
+    SealedFlushPointSearch(LeaderScope scope, FileInode file, long endOffset) {
         this.scope = scope;
         this.file = file;
-        endOffset = file.extents().getLength();
+        this.endOffset = endOffset;
     }
 
     boolean isFinished() {

@@ -85,7 +85,7 @@ public final class PartialReplicas {
     }
 
     /** Returns the end of the longest prefix of {@code [startOffset, ...)} that {@code sources} may hold together. */
-    static long findCoveredEnd(List<TrackedReplica> sources, long startOffset) {
+    public static long findCoveredEnd(List<TrackedReplica> sources, long startOffset) {
         long coveredOffset = startOffset;
         for (Progress extent : sources.stream()
                 .map(TrackedReplica::getPossibleExtent)

@@ -77,6 +77,11 @@ public final class LocationSweeper {
         isRequested = listener != null;
     }
 
+    /** Returns whether a sweep is needed or running, so that chunks may lack replicas without having been found. */
+    public boolean isSweepPending() {
+        return isRunning || isRequested || slots.hasRetiredSlots();
+    }
+
     /** Starts a sweep if one is needed and none is running. */
     public void startPendingSweep() {
         if (isRunning || !(isRequested || slots.hasRetiredSlots())) {

@@ -122,6 +122,10 @@ public final class ReplicaIndex {
         return trackedReplicaCount < MAX_TRACKED_REPLICAS / 4;
     }
 
+    public List<ChunkId> listTrackedChunks() {
+        return List.copyOf(trackedReplicas.keySet());
+    }
+
     public int getTrackedChunkCount() {
         return trackedReplicas.size();
     }

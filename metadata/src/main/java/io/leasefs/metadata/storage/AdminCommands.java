@@ -46,9 +46,11 @@ public final class AdminCommands {
                 case ACCEPT_DATA_LOSS_PATH ->
                     recoveries.acceptDataLoss(
                             scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
+                            request.getMinAvailableLength(),
                             callback);
                 case ACCEPT_DATA_LOSS_FILE_ID ->
-                    recoveries.acceptDataLoss(getFile(request.getAcceptDataLossFileId()), callback);
+                    recoveries.acceptDataLoss(
+                            getFile(request.getAcceptDataLossFileId()), request.getMinAvailableLength(), callback);
                 case LIST_STUCK_RECOVERIES_AFTER_FILE_ID ->
                     callback.accept(MetadataResponse.newBuilder()
                             .setRecoveryPage(

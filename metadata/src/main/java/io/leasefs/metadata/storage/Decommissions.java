@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.report.LeaderScope;
@@ -16,7 +17,7 @@ import io.leasefs.protocol.wire.ServerUsage;
  * Tells chunk servers that the log has decommissioned them, and reports their progress.
  *
  * <p>A decommissioned server ends its write streams, and repair deletes each of its replicas once three other servers
- * are confirmed to hold the chunk. Invariant: a server that refuses writes and is empty can therefore be removed, and
+ * are confirmed to hold the chunk. Invariant: a server that refuses writes and is empty on all disks can therefore be removed, and
  * no list of its chunks is needed. An open chunk is sealed by its writer or by recovery, which treat the server as any
  * other.
  */
@@ -52,6 +53,13 @@ final class Decommissions {
                         "server_drained",
                         "Decommissioned chunk server " + name + " holds no replica and can be removed.",
                         "Stop it, and run `leasefs admin remove-server " + name + "`."));
+            } else if (server.getState() == ChunkServerStatus.State.LIVE && server.getFailedDisksCount() > 0) {
+                server.setDecommission(Decommission.DRAINING);
+                status.addAlerts(createAlert(
+                        "server_draining",
+                        "Decommissioned chunk server %s holds %d replicas, and its offline disks may hold more: %s."
+                                .formatted(name, server.getReplicaCount(), joinNames(server.getFailedDisksList())),
+                        "Mount those disks. If one is destroyed, restart the server without its directory."));
             } else {
                 server.setDecommission(Decommission.DRAINING);
                 status.addAlerts(createAlert(
@@ -71,6 +79,8 @@ final class Decommissions {
             return false;
         }
         ServerUsage usage = stream.getServer().getUsage();
-        return usage.getDecommissionId() == record.getDecommissionId() && usage.getReplicaCount() == 0;
+        return usage.getDecommissionId() == record.getDecommissionId()
+                && usage.getReplicaCount() == 0
+                && usage.getFailedDisksCount() == 0;
     }
 }

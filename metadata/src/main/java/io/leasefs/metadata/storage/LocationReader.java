@@ -1,8 +1,8 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.repair.PartialReplicas;
+import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportStream;
@@ -64,36 +64,13 @@ public final class LocationReader {
                 chunkIndex < file.extents().getCount();
                 chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {
             if (!file.extents().isEmpty(chunkIndex)) {
-                addChunk(health, listCompleteHolders(file, chunkIndex));
+                addChunk(health, ChunkHolders.listHolders(replicas, file, chunkIndex));
             }
         }
         for (AddChunk chunk : file.getOpenChunks()) {
-            addChunk(
-                    health,
-                    replicas.getReplicas(new ChunkId(file.id(), chunk.getChunkIndex())).trackedReplicas().stream()
-                            .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
-                            .map(TrackedReplica::stream)
-                            .distinct()
-                            .filter(stream -> chunk.getMemberStorageIdsList().contains(stream.getStorageId()))
-                            .toList());
+            addChunk(health, ChunkHolders.listHolders(replicas, file, chunk.getChunkIndex()));
         }
         return health.build();
-    }
-
-    /** Includes the replicas whose seal is held back because they also hold bytes of the next chunk. */
-    private List<ReportStream> listCompleteHolders(FileInode file, int chunkIndex) {
-        ChunkReplicas chunk = replicas.getReplicas(new ChunkId(file.id(), chunkIndex));
-        SealedExtents extents = file.extents();
-        List<ReportStream> holders = new ArrayList<>(chunk.sealedHolders());
-        for (TrackedReplica replica : chunk.trackedReplicas()) {
-            if (replica.coversExtent(
-                    extents.getVersion(chunkIndex),
-                    extents.getStartOffset(chunkIndex),
-                    extents.getEndOffset(chunkIndex))) {
-                holders.add(replica.stream());
-            }
-        }
-        return holders;
     }
 
     private static boolean mayBeCurrent(TrackedReplica replica, FileInode file, int chunkIndex) {
@@ -103,10 +80,7 @@ public final class LocationReader {
     }
 
     private static void addChunk(FileHealth.Builder health, List<ReportStream> holders) {
-        int replicaCount = 0;
-        for (ReportStream holder : holders) {
-            replicaCount += holder.isResponsive() && holder.getServer().isMember() ? 1 : 0;
-        }
+        long replicaCount = holders.stream().filter(ReportStream::isResponsive).count();
         health.setChunkCount(health.getChunkCount() + 1);
         if (replicaCount == 0) {
             health.setMissingChunkCount(health.getMissingChunkCount() + 1);

@@ -57,20 +57,29 @@ final class PipelineAllocator {
 
     private LeaseFsException createShortageError() {
         long usableCount = directory.getServers().stream()
-                .filter(server -> server.isResponsive() && server.isInService())
-                .limit(Protocols.REPLICA_COUNT)
+                .filter(server -> server.isResponsive() && server.isInService() && !server.isInMaintenance())
+                .filter(PipelineAllocator::hasWorkingDisk)
                 .count();
-        if (usableCount < Protocols.REPLICA_COUNT) {
+        long notFullCount = directory.getServers().stream()
+                .filter(server -> server.isInService() && (directory.hasSpace(server) || !hasWorkingDisk(server)))
+                .count();
+        // A writer takes NO_SPACE as final, so it is the answer only if the return of no server would help.
+        if (usableCount < Protocols.REPLICA_COUNT || notFullCount >= Protocols.REPLICA_COUNT) {
             return LeaseFsException.create(
                     ErrorCode.NOT_ENOUGH_SERVERS,
-                    "%d chunk servers are usable, and a chunk needs %d",
+                    "%d chunk servers are usable, and a chunk needs %d%s",
                     usableCount,
-                    Protocols.REPLICA_COUNT);
+                    Protocols.REPLICA_COUNT,
+                    usableCount < Protocols.REPLICA_COUNT ? "" : " with space");
         }
         return LeaseFsException.create(
                 ErrorCode.NO_SPACE,
                 "fewer than %d chunk servers have space for a chunk of %d bytes",
                 Protocols.REPLICA_COUNT,
                 chunkSizeBytes);
+    }
+
+    private static boolean hasWorkingDisk(ServerState server) {
+        return server.getUsage().getCapacityBytes() > 0 || server.getUsage().getFailedDisksCount() == 0;
     }
 }

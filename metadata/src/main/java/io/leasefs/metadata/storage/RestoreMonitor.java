@@ -4,10 +4,13 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Returns a state that was restored from a backup to service.
@@ -53,7 +56,8 @@ final class RestoreMonitor {
             status.addAlerts(createAlert(
                     "expiry_suspended",
                     "Retention and the trash delete nothing, because lost edits may have kept a file from expiring.",
-                    "Check the retention periods and the trash, then run `leasefs admin resume-expiry`."));
+                    "Legal holds, retention periods and restores from the trash that came after the restored state are lost."
+                            + " Repeat them, check `leasefs hold ls`, then run `leasefs admin resume-expiry`."));
         }
         if (scope.state().getMaintenance().getAreTokensSuspended()) {
             status.addAlerts(createAlert(
@@ -63,11 +67,17 @@ final class RestoreMonitor {
         }
     }
 
+    /** A server whose disks were replaced after the backup has its name under a new storage id. */
     private List<String> listAwaitedServers() {
+        Set<String> connectedNames = scope.directory().getServers().stream()
+                .filter(ServerState::isResponsive)
+                .map(server -> server.getHello().getName())
+                .collect(Collectors.toSet());
         return scope.state().getChunkServers().getServers().stream()
                 .filter(server ->
                         !server.getIsDead() && scope.directory().findResponsiveStream(server.getStorageId()) == null)
                 .map(ChunkServerRecord::getName)
+                .filter(name -> !connectedNames.contains(name))
                 .toList();
     }
 }

@@ -49,6 +49,7 @@ public final class StorageLeader implements ReportListener {
     private final DomainMaintenance maintenance;
     private final PeerLinkMonitor peerLinks;
     private final PositionAnnouncer announcer;
+    private final OpenChunkMonitor openChunks;
 
     StorageLeader(
             LeaderContext context,
@@ -83,6 +84,7 @@ public final class StorageLeader implements ReportListener {
         chunkSizeBytes = settings.chunkSizeBytes();
 
         announcer = new PositionAnnouncer(scope);
+        openChunks = new OpenChunkMonitor(scope);
         decommissions = new Decommissions(scope);
         maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
@@ -119,6 +121,7 @@ public final class StorageLeader implements ReportListener {
         sweeper.setListener(null);
         repair.close();
         recoveries.close();
+        openChunks.close();
     }
 
     /** Runs about every 100 ms of lease clock time, directly after a successful read barrier. */
@@ -134,6 +137,9 @@ public final class StorageLeader implements ReportListener {
         if (monitor.isViewComplete() && !wasViewComplete) {
             sweeper.setListener(repair);
             sweeper.startPendingSweep();
+        }
+        if (monitor.isViewComplete()) {
+            openChunks.runPeriodicWork();
         }
         announcer.runPeriodicWork();
         maintenance.runPeriodicWork();
@@ -180,7 +186,10 @@ public final class StorageLeader implements ReportListener {
         maintenance.describeMaintenance(status);
         recoveries.describeRecoveries(status);
         repair.describeRepair(status);
-        status.getStorageBuilder().setIssuedCopyCount(copies.getIssuedCount());
+        openChunks.describeOpenChunks(status.getStorageBuilder());
+        status.getStorageBuilder()
+                .setIssuedCopyCount(copies.getIssuedCount())
+                .setIsSweepPending(sweeper.isSweepPending());
     }
 
     @Override

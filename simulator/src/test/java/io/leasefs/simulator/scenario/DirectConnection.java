@@ -18,19 +18,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A connection to one metadata server that, unlike a client, follows no redirect and never retries. */
-final class DirectConnection implements ConnectionListener<MetadataResponse> {
+public final class DirectConnection implements ConnectionListener<MetadataResponse> {
     private final Map<Long, CompletableFuture<MetadataResponse>> responsesByCallId = new HashMap<>();
     private final Connection<MetadataRequest> connection;
     private long lastCallId;
 
-    DirectConnection(SimulatedCluster cluster, SimulatedMetadataServer server) {
+    public DirectConnection(SimulatedCluster cluster, SimulatedMetadataServer server) {
         SimulatedProcess process = cluster.getNetwork()
                 .addHost("caller-" + cluster.getNetwork().getHosts().size())
                 .startProcess();
         connection = process.connect(Protocols.METADATA, server.getHost().getAddress(), process.createLoop(), this);
     }
 
-    CompletableFuture<MetadataResponse> sendRequest(MetadataRequest.Builder request) {
+    public CompletableFuture<MetadataResponse> sendRequest(MetadataRequest.Builder request) {
         return sendRequest(SimulatedCredentials.ROOT_TOKEN, request);
     }
 

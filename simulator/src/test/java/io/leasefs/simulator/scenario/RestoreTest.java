@@ -58,6 +58,63 @@ class RestoreTest {
     private boolean areSealsLost;
 
     @Test
+    void recoversSealedReplicasOnDisksThatReturnLate() throws IOException {
+        startCluster(1, ClusterOptions.DEFAULT.withLayout(2, 6));
+        setFailed(listDisks(1), true);
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        setFailed(listDisks(1), false);
+        setFailed(listDisks(0), true);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(20);
+        listDisks(0).forEach(disk -> disk.setFailed(false));
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void waitsForDeadServersToWhichTheLostLogMovedAChunk() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        List<SimulatedChunkServer> members = cluster.listSealedReplicaHolders(chunkId);
+        client = cluster.createClient();
+        replaceHolders(chunkId);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(chunkId);
+        holders.forEach(SimulatedNode::crashProcess);
+        assertThat(holders).doesNotContainAnyElementsOf(members);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(5);
+        runAdminCommand(AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance()));
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        runForSeconds(20);
+        holders.forEach(SimulatedNode::startProcess);
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void doesNotWaitForRunningServerWhoseDiskWasReplaced() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = closeAndBackUp();
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        server.replaceDisks(server.getDisks());
+        server.startProcess();
+        runForSeconds(5);
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
     void keepsSealedChunksBeyondTheLastFlush() throws IOException {
         startRecording(1);
         writeBytes(40 * CHUNK_BYTES);
@@ -274,6 +331,11 @@ class RestoreTest {
                 Duration.ofMinutes(1));
         runForSeconds(15);
         client = cluster.createClient();
+    }
+
+    private byte[] readRecoveredFile() throws IOException {
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
+        return cluster.createClient().readFile(PATH);
     }
 
     private void runForSeconds(long seconds) {

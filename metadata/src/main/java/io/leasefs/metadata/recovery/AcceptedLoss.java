@@ -1,0 +1,110 @@
+package io.leasefs.metadata.recovery;
+
+import static io.leasefs.metadata.alert.Alerts.joinNames;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.protocol.wire.FenceResult;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where a file that is stuck in recovery ends if an operator accepts its loss, and whether that is known yet. */
+final class AcceptedLoss {
+    private static final long MEASUREMENT_INTERVAL_NANOS = 1_000_000_000;
+    private static final String REMEDY = "Restore them, or run `leasefs admin declare-dead` first.";
+
+    private final LeaderScope scope;
+    private final FileInode file;
+    private SealedPrefix prefix;
+    private SealedFlushPointSearch search;
+    private long nextMeasurementNanos;
+    /** The greatest length that the answers about the open chunks have allowed at any time. */
+    private long maxLength;
+
+    AcceptedLoss(LeaderScope scope, FileInode file) {
+        this.scope = scope;
+        this.file = file;
+        prefix = new SealedPrefix(file.extents().getLength(), 0, false);
+        search = new SealedFlushPointSearch(scope, file, prefix.endOffset());
+    }
+
+    void recordAnswer(FenceResult answer) {
+        search.recordAnswer(answer);
+    }
+
+    /** Asks for what the decision lacks. */
+    void prepareDecision(List<ChunkEvidence> chunks) {
+        maxLength = Math.max(maxLength, decideOpenChunks(chunks).length());
+        if (scope.getNanos() >= nextMeasurementNanos) {
+            measurePrefix();
+        }
+        if (decideClose(chunks) == null) {
+            search.advanceSearch();
+        }
+    }
+
+    void measurePrefix() {
+        nextMeasurementNanos = scope.getNanos() + MEASUREMENT_INTERVAL_NANOS;
+        long previousEndOffset = prefix.endOffset();
+        prefix = SealedPrefix.measurePrefix(scope, file);
+        if (prefix.endOffset() != previousEndOffset) {
+            search = new SealedFlushPointSearch(scope, file, prefix.endOffset());
+        }
+    }
+
+    /** Returns how the file closes, or null until the last flush point of its readable sealed chunks is known. */
+    @Nullable
+    CloseFile decideClose(List<ChunkEvidence> chunks) {
+        if (!hasMissingChunk()) {
+            CloseFile closeFile = decideOpenChunks(chunks);
+            if (closeFile.length() >= Math.min(prefix.endOffset(), file.flushPoint())) {
+                return closeFile;
+            }
+        }
+        return search.isFinished() || prefix.flushPoint() >= prefix.endOffset()
+                ? new CloseFile(Math.max(search.getFlushPoint(), prefix.flushPoint()), List.of())
+                : null;
+    }
+
+    /**
+     * Returns why the loss cannot be accepted now, or null. A silent server is waited for if this leader has not heard
+     * from all servers yet, or if the file was longer with its answer.
+     */
+    @Nullable
+    String findRefusal(Collection<ChunkRecovery> recoveries, List<ChunkEvidence> chunks, boolean isViewComplete) {
+        for (ChunkRecovery recovery : recoveries) {
+            if (recovery.getEvidence().isEndProven()) {
+                continue;
+            }
+            List<String> responsiveNames = recovery.listUnansweredServers(true);
+            if (!responsiveNames.isEmpty()) {
+                return "These chunk servers are connected, and have not answered for chunk %d yet: %s."
+                        .formatted(recovery.getChunkIndex(), joinNames(responsiveNames));
+            }
+            List<String> silentNames = recovery.listUnansweredServers(false);
+            if (!silentNames.isEmpty()
+                    && (!isViewComplete || decideOpenChunks(chunks).length() < maxLength)) {
+                return "These silent chunk servers may hold more of chunk %d: %s. %s"
+                        .formatted(recovery.getChunkIndex(), joinNames(silentNames), REMEDY);
+            }
+        }
+        if (hasMissingChunk() && (!isViewComplete || prefix.mayGrow())) {
+            return "Silent chunk servers or offline disks may hold sealed chunk %d. %s"
+                    .formatted(file.extents().findChunk(prefix.endOffset()), REMEDY);
+        }
+        return decideClose(chunks) == null
+                ? "No holder of sealed chunk %d has reported its last flush point yet."
+                        .formatted(search.getChunkIndex())
+                : null;
+    }
+
+    private boolean hasMissingChunk() {
+        return prefix.endOffset() < file.extents().getLength();
+    }
+
+    private CloseFile decideOpenChunks(List<ChunkEvidence> chunks) {
+        return (CloseFile) RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), chunks, true);
+    }
+}

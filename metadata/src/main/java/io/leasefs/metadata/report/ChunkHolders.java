@@ -1,0 +1,47 @@
+package io.leasefs.metadata.report;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the servers that hold a whole chunk, sealed or not. The result describes health, and licenses no deletion. */
+public final class ChunkHolders {
+    private ChunkHolders() {}
+
+    /** Returns the members that hold an open or nonempty sealed chunk, silent ones included. */
+    public static List<ReportStream> listHolders(ReplicaIndex index, FileInode file, int chunkIndex) {
+        ChunkReplicas replicas = index.getReplicas(new ChunkId(file.id(), chunkIndex));
+        AddChunk openChunk = file.findOpenChunk(chunkIndex);
+        return Stream.concat(
+                        replicas.sealedHolders().stream(),
+                        replicas.trackedReplicas().stream()
+                                .filter(replica -> openChunk == null
+                                        ? holdsSealedChunk(replica, file.extents(), chunkIndex)
+                                        : holdsOpenChunk(replica, openChunk))
+                                .map(TrackedReplica::stream))
+                .filter(holder -> holder.getServer().isMember())
+                .distinct()
+                .toList();
+    }
+
+    /** A replica is not reported while its writer fills it, so until the seal reaches it, its report ends too early. */
+    private static boolean holdsSealedChunk(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
+        long version = extents.getVersion(chunkIndex);
+        return replica.coversExtent(version, extents.getStartOffset(chunkIndex), extents.getEndOffset(chunkIndex))
+                || (isIntactAndUnsealed(replica)
+                        && replica.getVersion() == version
+                        && replica.report().getHasWriterVersion());
+    }
+
+    private static boolean holdsOpenChunk(TrackedReplica replica, AddChunk chunk) {
+        return isIntactAndUnsealed(replica) && replica.report().getPipelineId() == chunk.getPipelineId();
+    }
+
+    private static boolean isIntactAndUnsealed(TrackedReplica replica) {
+        return replica.getState() == ReplicaState.UNSEALED && !replica.report().getIsDamaged();
+    }
+}

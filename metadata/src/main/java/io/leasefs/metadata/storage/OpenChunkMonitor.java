@@ -1,0 +1,90 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.ChunkHolders;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.work.PacedWork;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.StorageStatus;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts the open chunks that lack a replica. Repair does not see them until their writer or a recovery seals them. */
+final class OpenChunkMonitor {
+    private static final long PASS_INTERVAL_NANOS = 500_000_000;
+    /** A chunk can be logged before its replicas are reported. */
+    private static final long REPORT_GRACE_NANOS = 1_000_000_000;
+
+    private record Shortage(long startNanos, int replicaCount) {}
+
+    private final LeaderScope scope;
+    private final PacedWork fileVisits;
+    private Map<ChunkId, Shortage> shortages = Map.of();
+    private Map<ChunkId, Shortage> nextShortages = Map.of();
+    private long[] fileIds = {};
+    private int visitedCount;
+    private long nextPassNanos;
+    private long underReplicatedCount;
+    private long singleReplicaCount;
+
+    OpenChunkMonitor(LeaderScope scope) {
+        this.scope = scope;
+        fileVisits = new PacedWork(scope.loop(), this::visitFiles);
+    }
+
+    /** Needs a complete view. */
+    void runPeriodicWork() {
+        if (visitedCount == fileIds.length && scope.getNanos() >= nextPassNanos) {
+            nextPassNanos = scope.getNanos() + PASS_INTERVAL_NANOS;
+            fileIds = scope.state().getOpenFiles().listAllFileIds();
+            visitedCount = 0;
+            nextShortages = new HashMap<>();
+            fileVisits.handleItems(Math.max(1, fileIds.length));
+        }
+    }
+
+    void close() {
+        fileVisits.cancelItems();
+    }
+
+    /** Adds the open chunks to the counts of the sealed ones. */
+    void describeOpenChunks(StorageStatus.Builder storage) {
+        storage.setUnderReplicatedChunkCount(storage.getUnderReplicatedChunkCount() + underReplicatedCount)
+                .setSingleReplicaChunkCount(storage.getSingleReplicaChunkCount() + singleReplicaCount);
+    }
+
+    private boolean visitFiles(int fileCount) {
+        for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
+            FileInode file = scope.state().getNamespace().findFile(fileIds[visitedCount++]);
+            if (file != null) {
+                file.getOpenChunks().forEach(chunk -> visitChunk(file, chunk));
+            }
+        }
+        if (visitedCount == fileIds.length) {
+            shortages = nextShortages;
+            underReplicatedCount = countShortages(Protocols.REPLICA_COUNT - 1);
+            singleReplicaCount = countShortages(1);
+        }
+        return visitedCount < fileIds.length;
+    }
+
+    private void visitChunk(FileInode file, AddChunk chunk) {
+        int replicaCount = ChunkHolders.listHolders(scope.replicas(), file, chunk.getChunkIndex())
+                .size();
+        if (replicaCount < Protocols.REPLICA_COUNT) {
+            var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
+            Shortage previous = shortages.get(chunkId);
+            nextShortages.put(
+                    chunkId, new Shortage(previous == null ? scope.getNanos() : previous.startNanos(), replicaCount));
+        }
+    }
+
+    private long countShortages(int maxReplicaCount) {
+        return shortages.values().stream()
+                .filter(shortage -> shortage.replicaCount() <= maxReplicaCount
+                        && scope.getNanos() - shortage.startNanos() >= REPORT_GRACE_NANOS)
+                .count();
+    }
+}

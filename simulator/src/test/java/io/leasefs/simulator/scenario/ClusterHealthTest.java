@@ -1,0 +1,125 @@
+package io.leasefs.simulator.scenario;
+
+import static io.leasefs.simulator.scenario.Messages.SEAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.FileHealth;
+import io.leasefs.protocol.wire.Maintenance;
+import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What the leader says about redundancy covers open chunks, unsealed replicas and offline disks. */
+class ClusterHealthTest extends ScenarioFixture {
+    private static final ClusterOptions LONG_LEASES = ClusterOptions.DEFAULT.withSettings(
+            new MetadataSettings(
+                    CHUNK_BYTES, Duration.ofMinutes(1), SETTINGS.deadServerTimeout(), SETTINGS.partitionHoldTimeout()),
+            ClusterOptions.DEFAULT.chunkServerSettings());
+
+    @Test
+    void countsOpenChunksOfDeadWriterThatHaveLostReplicas() throws IOException {
+        startCluster(LONG_LEASES.withServerCounts(3, 3));
+        Recording recording = startRecording(1000);
+        recording.getClient().crashProcess();
+        runForSeconds(3);
+        assertThat(getLeaderStatus().getStorage().getUnderReplicatedChunkCount())
+                .isZero();
+
+        SimulatedChunkServer server = recording.getPipeline().getFirst();
+        server.replaceDisks(server.getDisks());
+        server.startProcess();
+        runForSeconds(3);
+
+        assertThat(getLeaderStatus().getStorage().getUnderReplicatedChunkCount())
+                .isEqualTo(recording.getFile().getOpenChunks().size());
+        client.recoverLease(PATH);
+        runForSeconds(5);
+        assertThat(getLeaderStatus().getStorage().getUnderReplicatedChunkCount())
+                .isZero();
+    }
+
+    @Test
+    void maintenanceWaitsForOpenChunkWithoutReplicaInAnotherDomain() throws IOException {
+        startCluster(LONG_LEASES);
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        recording.getClient().crashProcess();
+        pipeline.subList(1, 3).forEach(SimulatedChunkServer::crashProcess);
+
+        startMaintenance(pipeline.getFirst());
+        runForSeconds(10);
+
+        assertThat(getLeaderStatus().getStorage().getMaintenance().getObstacle())
+                .contains("have no replica");
+        client.recoverLease(PATH);
+        runForSeconds(10);
+        assertThat(getLeaderStatus().getStorage().getMaintenance().getObstacle())
+                .isEmpty();
+    }
+
+    @Test
+    void serverWithOfflineDiskIsNotDrained() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withLayout(2, 6));
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        SimulatedDisk disk = server.getDisks().getLast();
+        disk.setFailed(true);
+        server.restartProcess();
+        runAdminCommand(AdminRequest.newBuilder().setDecommissionServerName(server.toString()));
+        runForSeconds(10);
+
+        assertThat(getFirstServerStatus().getDecommission()).isEqualTo(ChunkServerStatus.Decommission.DRAINING);
+
+        disk.setFailed(false);
+        runForSeconds(15);
+        assertThat(getFirstServerStatus().getDecommission()).isEqualTo(ChunkServerStatus.Decommission.DRAINED);
+    }
+
+    @Test
+    void closedFileIsHealthyBeforeItsReplicasAreSealed() throws IOException {
+        Recording recording = startRecording(1000);
+        network.holdMessages(SEAL);
+        recording.closeFile();
+
+        FileHealth health = cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
+                .entries()
+                .getFirst()
+                .health();
+
+        assertThat(health).isEqualTo(FileHealth.newBuilder().setChunkCount(1).build());
+    }
+
+    @Test
+    void flushWaitsThroughShortOutageDuringMaintenance() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4));
+        Recording recording = startRecording(1000);
+        startMaintenance(cluster.getChunkServers().getFirst());
+        runForSeconds(5);
+        SimulatedChunkServer server = cluster.getChunkServers().getLast();
+        server.crashProcess();
+
+        CompletableFuture<Long> flush = recording.startFlush(10 * CHUNK_BYTES);
+        runForSeconds(10);
+        server.startProcess();
+
+        assertThat(cluster.waitForResult(flush)).isEqualTo(recording.getWrittenBytes().length);
+    }
+
+    private void startMaintenance(SimulatedChunkServer server) throws IOException {
+        runAdminCommand(AdminRequest.newBuilder()
+                .setStartMaintenance(Maintenance.newBuilder()
+                        .setFailureDomain(server.getFailureDomain())
+                        .setDurationSeconds(60)));
+    }
+
+    private ChunkServerStatus getFirstServerStatus() throws IOException {
+        return getLeaderStatus().getStorage().getServers(0);
+    }
+}
