@@ -40,11 +40,6 @@ abstract class Actor {
     /** Starts a job, which ends with a call of {@link #finishJob}. */
     abstract void startJob();
 
-    /** Returns whether the current call may fail with {@code code} even after all faults have ended. */
-    boolean isFailureAllowed(ErrorCode code) {
-        return false;
-    }
-
     final void finishJob() {
         scheduleStep(() -> {
             if (workload.isStopping()) {
@@ -136,7 +131,6 @@ abstract class Actor {
                 hasShortTimeouts
                         || NamespaceChecker.NAMESPACE_ERRORS.contains(code)
                         || code == ErrorCode.LEASE_LOST
-                        || isFailureAllowed(code)
                         || code == ErrorCode.NO_SPACE
                         || code == ErrorCode.OUTCOME_UNKNOWN,
                 "availability",

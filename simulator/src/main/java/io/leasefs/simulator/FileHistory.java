@@ -54,7 +54,6 @@ final class FileHistory {
     void recordCommit(long fileId, long epoch, long flushPoint) {
         Segment segment = getFile(fileId).getSegment(epoch);
         if (segment.finalLength == FileModel.NOT_CLOSED) {
-            segment.committedLength = Math.max(segment.committedLength, flushPoint);
             segment.getFile().raiseVisibleLength(scheduler.getNanoTime(), flushPoint);
         }
     }

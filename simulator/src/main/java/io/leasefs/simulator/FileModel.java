@@ -20,15 +20,11 @@ final class FileModel {
         final LongOpenHashSet flushPoints = new LongOpenHashSet();
         long acknowledgedLength;
 
-        /** The greatest flush point that a head committed before the close, whether or not the writer learned of it. */
-        long committedLength;
-
         long finalLength = NOT_CLOSED;
 
         private Segment(long epoch, long startOffset) {
             this.epoch = epoch;
             this.startOffset = startOffset;
-            committedLength = startOffset;
             flushPoints.add(startOffset);
         }
 

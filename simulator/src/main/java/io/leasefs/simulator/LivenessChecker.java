@@ -3,7 +3,6 @@ package io.leasefs.simulator;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -11,13 +10,11 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.CreateFile;
-import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -150,47 +147,11 @@ final class LivenessChecker {
                     workload.getFiles().recordLength(fileId, startNanos, bytes.length);
                     workload.getFiles().recordBytes(fileId, 0, bytes);
                 } catch (LeaseFsException error) {
-                    checkInvariant(
-                            workload.mayHaveLostSuffix(fileId),
-                            DurabilityChecker.NAME,
-                            "file %d is unreadable: %s",
-                            fileId,
-                            error.getMessage());
-                    checkFileWithLostSuffix(path, fileId);
+                    throw new InvariantViolation(
+                            DurabilityChecker.NAME, "file " + fileId + " is unreadable: " + error.getMessage());
                 }
             }
         });
-    }
-
-    /** Every committed byte must be readable, and an alert must report the loss. The operator then deletes the file. */
-    private void checkFileWithLostSuffix(String path, long fileId) {
-        workload.getStatistics().countEvent("files with a lost uncommitted suffix");
-        try {
-            AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(path));
-            for (FileModel.Segment segment : workload.getFiles().getFile(fileId).getSegments()) {
-                var bytes = new byte[Math.toIntExact(segment.committedLength - segment.startOffset)];
-                cluster.waitForResult(reader.read(segment.startOffset, ByteBuffer.wrap(bytes)));
-                workload.getFiles().recordBytes(fileId, segment.startOffset, bytes);
-            }
-            reader.close();
-            checkInvariant(
-                    cluster.waitForResult(client.getAsyncClient().getClusterStatus()).getAlertsList().stream()
-                            .anyMatch(alert -> alert.getKind().equals("chunks_missing")),
-                    NAME,
-                    "no alert reports that file %d has lost bytes",
-                    fileId);
-            workload.getNamespaceChecker()
-                    .beginEdit(
-                            requireNonNull(client.getHost().getProcess()),
-                            EditRequest.newBuilder()
-                                    .setDelete(Delete.newBuilder().setPath(path).setPermanent(true))
-                                    .build());
-            cluster.waitForResult(client.getAsyncClient().deletePathPermanently(path, false));
-        } catch (LeaseFsException error) {
-            throw new InvariantViolation(
-                    DurabilityChecker.NAME,
-                    "committed bytes of file " + fileId + " are unreadable: " + error.getMessage());
-        }
     }
 
     private void checkBuffersReleased() {

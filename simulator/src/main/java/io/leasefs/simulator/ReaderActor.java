@@ -15,16 +15,8 @@ import java.util.concurrent.CompletableFuture;
 final class ReaderActor extends Actor {
     private static final int MAX_READ_BYTES = 150_000;
 
-    private long currentFileId;
-
     ReaderActor(Workload workload, SimulatedClient node, SimulatedProcess process) {
         super(workload, node, process);
-    }
-
-    @Override
-    boolean isFailureAllowed(ErrorCode code) {
-        return (code == ErrorCode.REPLICA_UNAVAILABLE || code == ErrorCode.CHECKSUM_MISMATCH)
-                && workload.mayHaveLostSuffix(currentFileId);
     }
 
     @Override
@@ -65,7 +57,6 @@ final class ReaderActor extends Actor {
         Reading(AsyncReader reader) {
             this.reader = reader;
             fileId = reader.getFileId();
-            currentFileId = fileId;
             subject = "file " + fileId;
         }
 

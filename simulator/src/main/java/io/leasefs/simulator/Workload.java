@@ -130,13 +130,6 @@ final class Workload {
         return interferenceProbability;
     }
 
-    /** A recovery may keep bytes that were never committed and that only two servers hold. P1 allows their loss. */
-    boolean mayHaveLostSuffix(long fileId) {
-        return budget.countDamagedServers() > 1
-                && files.getFile(fileId).getSegments().stream()
-                        .anyMatch(segment -> segment.finalLength > segment.committedLength);
-    }
-
     boolean isFileOpen(String path) {
         return model.getVersions()
                 .getLast()

@@ -93,6 +93,12 @@ public final class OpenReplica {
         return damage != null && damage.getHasReadError();
     }
 
+    /** Returns null unless this is a continuous head. */
+    @Nullable
+    Progress findCommitted() {
+        return isContinuous() ? committed : null;
+    }
+
     ReplicaView describeView() {
         ReplicaView.Builder view = ReplicaView.newBuilder()
                 .setState(isContinuous() ? ReplicaView.State.CONTINUOUS : ReplicaView.State.RESTARTED)

@@ -278,6 +278,10 @@ public final class ReplicaManager {
         if (damage != null) {
             result.setDamage(damage);
         }
+        Progress committed = replica.findCommitted();
+        if (committed != null) {
+            result.setCommitted(committed);
+        }
         return result.setIsPresent(true)
                 .setIsContinuous(replica.isContinuous())
                 .setDurable(stored.getDurable())

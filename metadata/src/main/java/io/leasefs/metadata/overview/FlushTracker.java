@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The flushes of each open file, as heartbeats report them. Every member keeps them, so a new leader knows how long a
- * file has stalled. The values are only displayed; no protocol decision depends on them.
+ * file has stalled. A recovery also takes them as proof that bytes have reached three servers.
  */
 public final class FlushTracker implements StateListener {
     /** A rate is the mean over one to two periods of this length. */
@@ -103,6 +103,12 @@ public final class FlushTracker implements StateListener {
     @Nullable
     History findHistoryBeforeRecovery(long fileId) {
         return historiesByRecoveredFileId.getIfPresent(fileId);
+    }
+
+    /** Returns the greatest flush point of an open file that a head has reported as committed, or 0. */
+    public long getCommittedFlushPoint(long fileId) {
+        History history = historiesByFileId.get(fileId);
+        return history == null ? 0 : Math.max(0, history.last.flushPoint);
     }
 
     /** Returns null if the file has not flushed since it was opened. */

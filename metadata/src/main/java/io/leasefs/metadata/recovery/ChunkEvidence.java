@@ -66,6 +66,31 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                                 || (tail == ReplicaDamage.Tail.POSSIBLY_TORN && acceptsTornTail));
     }
 
+    /**
+     * Returns the last flush point to keep. One that a member may lack is dropped if the head shows that it was never
+     * committed, so that it needs no copy before it becomes visible.
+     */
+    long selectFlushPoint() {
+        Progress extent = selectExtent();
+        boolean isOnAllMembers = streamReplicas()
+                        .filter(answer -> answer.getDurable().getEndOffset() >= extent.getFlushPoint())
+                        .count()
+                == Protocols.REPLICA_COUNT;
+        return isOnAllMembers
+                ? extent.getFlushPoint()
+                : findCommitted().orElse(extent).getFlushPoint();
+    }
+
+    /**
+     * Returns an offset up to which the file's bytes are known to have reached three servers. A writer starts a chunk at
+     * its first unacknowledged packet.
+     */
+    long findReplicatedEnd() {
+        return Math.max(
+                Math.max(selectExtent().getStartOffset(), findFullyReplicatedEnd()),
+                findCommitted().map(Progress::getEndOffset).orElse(0L));
+    }
+
     /** Returns the end of the prefix that all three members hold at the recovery's version, or 0. */
     long findFullyReplicatedEnd() {
         LongSummaryStatistics endOffsets = streamReplicas()
@@ -83,6 +108,13 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .mapToLong(Progress::getFlushPoint)
                 .max()
                 .orElse(0);
+    }
+
+    private Optional<Progress> findCommitted() {
+        return streamReplicas()
+                .filter(FenceResult::hasCommitted)
+                .map(FenceResult::getCommitted)
+                .findAny();
     }
 
     private Progress mergeExtents() {

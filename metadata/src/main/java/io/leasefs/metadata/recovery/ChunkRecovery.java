@@ -9,6 +9,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
@@ -18,6 +19,7 @@ import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,19 +159,21 @@ final class ChunkRecovery {
      * does not know it and it is not connected. A dead member or an offline disk may return, so it is awaited.
      */
     List<String> listAwaitedServers() {
-        List<String> names = new ArrayList<>();
-        for (Member member : members) {
-            if (!member.hasAnswered()) {
-                ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
-                ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
-                if (record != null) {
-                    names.add(record.getName());
-                } else if (stream != null) {
-                    names.add(stream.getServer().getHello().getName());
-                }
-            }
+        return members.stream()
+                .filter(member -> !member.hasAnswered())
+                .map(this::findAwaitedName)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns null if {@code member} is destroyed. */
+    private @Nullable String findAwaitedName(Member member) {
+        ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
+        if (record != null) {
+            return record.getName();
         }
-        return names;
+        ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
+        return stream == null ? null : stream.getServer().getHello().getName();
     }
 
     /** Returns the names of the members without any answer that are connected, or silent and not declared dead. */
@@ -210,6 +214,28 @@ final class ChunkRecovery {
             }
         }
         return holders;
+    }
+
+    /**
+     * Returns whether the extent of {@code seal} is as durable as a committed one: each member has it, has lost its disk, or
+     * has another holder in its place. A replica that lacks the version counts, because it serves reads and repair.
+     */
+    boolean isAsDurableAsCommitted(ChunkSeal seal) {
+        long otherCount = members.stream()
+                .filter(member -> hasLostReplica(member) || holdsWithoutVersion(member, seal))
+                .count();
+        return listHolders(seal).size() + otherCount >= Protocols.REPLICA_COUNT;
+    }
+
+    private boolean hasLostReplica(Member member) {
+        return !member.hasReplica() && (member.hasAnswered() || findAwaitedName(member) == null);
+    }
+
+    private boolean holdsWithoutVersion(Member member, ChunkSeal seal) {
+        return member.answer != null
+                && member.lacksVersion()
+                && coversSeal(member.answer.getDurable(), seal)
+                && finishedCopies.stream().noneMatch(copy -> copy.stream() == member.stream);
     }
 
     /**

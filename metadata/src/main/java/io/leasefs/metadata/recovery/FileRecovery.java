@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
@@ -51,6 +52,7 @@ final class FileRecovery {
 
     private final LeaderScope scope;
     private final FileInode file;
+    private final FlushTracker flushes;
     private final long startNanos;
     /** Null unless a raise of the generation started this recovery. */
     private final @Nullable RestoredChunks restoredChunks;
@@ -60,7 +62,8 @@ final class FileRecovery {
     private @Nullable RecoveryDecision decision;
     private boolean isEditInFlight;
 
-    FileRecovery(LeaderScope scope, FileInode file, RestoredChunks restoredChunks) {
+    FileRecovery(LeaderScope scope, FileInode file, RestoredChunks restoredChunks, FlushTracker flushes) {
+        this.flushes = flushes;
         this.scope = scope;
         this.file = file;
         this.restoredChunks = RestoredChunks.isRestored(file) ? restoredChunks : null;
@@ -128,7 +131,7 @@ final class FileRecovery {
         }
         List<ChunkEvidence> evidence = listEvidence();
         decision = RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, false);
-        if (decision instanceof CloseFile closeFile && replicateExtents(closeFile, copies, onCopyEnd)) {
+        if (decision instanceof CloseFile closeFile && replicateExtents(closeFile, evidence, copies, onCopyEnd)) {
             proposeFinish(closeFile, false, _ -> {});
         } else {
             loss.prepareDecision(evidence);
@@ -136,12 +139,18 @@ final class FileRecovery {
     }
 
     /** Starts the copies that the close needs, and returns whether it needs none. */
-    private boolean replicateExtents(CloseFile closeFile, @Nullable CopyScheduler copies, Runnable onCopyEnd) {
+    private boolean replicateExtents(
+            CloseFile closeFile, List<ChunkEvidence> evidence, @Nullable CopyScheduler copies, Runnable onCopyEnd) {
+        long replicatedEnd = evidence.stream()
+                .mapToLong(ChunkEvidence::findReplicatedEnd)
+                .reduce(Math.max(file.flushPoint(), flushes.getCommittedFlushPoint(file.id())), Math::max);
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
             // The close may make uncommitted bytes visible. Those of a sealed replica were visible in the lost log.
-            if (!chunk.isSealedQuery() && chunk.listHolders(seal).size() < MIN_HOLDER_COUNT) {
+            if (!chunk.isSealedQuery()
+                    && (chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
+                            || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal)))) {
                 isReplicated = false;
                 if (copies != null) {
                     chunk.startCopy(seal, copies, onCopyEnd);
@@ -233,7 +242,7 @@ final class FileRecovery {
             case CloseFile _ ->
                 createAlert(
                         "recovery_waits_for_copy",
-                        "Only one server is known to hold the last bytes of %s. Their copy needs a complete view and another live server with free space."
+                        "Too few servers are known to hold the last bytes of %s. Their copy needs a complete view and another live server with free space."
                                 .formatted(path),
                         "Restore the silent chunk servers, or run `leasefs admin declare-dead`. Otherwise "
                                 + acceptLoss);

@@ -47,7 +47,7 @@ sealed interface RecoveryDecision {
                         : new ReplicasLost(chunk.chunkIndex());
             }
             extents.add(extent);
-            length = Math.max(length, extent.getFlushPoint());
+            length = Math.max(length, acceptsLoss ? extent.getFlushPoint() : chunk.selectFlushPoint());
         }
         long coveredLength = sealedLength;
         // Extents follow the order of the chunks, so a chunk that starts beyond all earlier ones cannot get an extent.

@@ -3,6 +3,7 @@ package io.leasefs.metadata.recovery;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -36,6 +37,7 @@ public final class RecoveryManager {
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final CopyScheduler copies;
+    private final FlushTracker flushes;
     private final PacedWork polls;
     private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
     private final WorkQueue<Long> readyFileIds;
@@ -44,10 +46,12 @@ public final class RecoveryManager {
     private boolean isClosed;
 
     /** Resumes the recoveries that earlier leaders left unfinished. */
-    public RecoveryManager(LeaderScope scope, BooleanSupplier isViewComplete, CopyScheduler copies) {
+    public RecoveryManager(
+            LeaderScope scope, BooleanSupplier isViewComplete, CopyScheduler copies, FlushTracker flushes) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.copies = copies;
+        this.flushes = flushes;
         restoredChunks = new RestoredChunks(scope);
         polls = new PacedWork(scope.loop(), this::pollFiles);
         readyFileIds = new WorkQueue<>(scope.loop(), MAX_FILES_PER_STEP, this::advanceRecovery);
@@ -66,7 +70,7 @@ public final class RecoveryManager {
         FileRecovery recovery = recoveries.get(fileId);
         if (file != null && file.isRecovering()) {
             if (recovery == null || recovery.getEpoch() != file.epoch()) {
-                recoveries.put(fileId, new FileRecovery(scope, file, restoredChunks));
+                recoveries.put(fileId, new FileRecovery(scope, file, restoredChunks, flushes));
                 startedCount++;
                 readyFileIds.addItem(fileId);
             }

@@ -6,6 +6,7 @@ import io.leasefs.metadata.liveness.PositionAnnouncer;
 import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.repair.RepairManager;
@@ -58,7 +59,8 @@ public final class StorageLeader implements ReportListener {
             MetadataState state,
             ServerDirectory directory,
             ReplicaIndex replicas,
-            LocationSweeper sweeper) {
+            LocationSweeper sweeper,
+            FlushTracker flushes) {
         this.context = context;
         this.sweeper = sweeper;
         LeaderTerm term = LeaderTerm.newBuilder()
@@ -78,7 +80,7 @@ public final class StorageLeader implements ReportListener {
         peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
-        recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies);
+        recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, flushes);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
         chunkSizeBytes = settings.chunkSizeBytes();

@@ -52,6 +52,7 @@ public final class StorageManager {
     private final ServerDirectory directory;
     private final ReplicaIndex replicas;
     private final ReportReceiver receiver;
+    private final FlushTracker flushTracker;
     private final RecordingMonitor recordingMonitor;
     private final LocationSweeper sweeper;
     private final LocationReader locationReader;
@@ -84,7 +85,7 @@ public final class StorageManager {
         clock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         state.addListener(new ChangeListener());
-        var flushTracker = new FlushTracker(loop, state);
+        flushTracker = new FlushTracker(loop, state);
         receiver.observeFlushes(flushTracker::recordFlushes);
         recordingMonitor = new RecordingMonitor(loop, state, flushTracker);
     }
@@ -118,7 +119,7 @@ public final class StorageManager {
 
     public void onLeaderStart(LeaderContext context) {
         onLeaderStop();
-        leader = new StorageLeader(context, loop, settings, state, directory, replicas, sweeper);
+        leader = new StorageLeader(context, loop, settings, state, directory, replicas, sweeper, flushTracker);
         receiver.setListener(leader);
         ticksUntilTrackedPass = 0;
     }

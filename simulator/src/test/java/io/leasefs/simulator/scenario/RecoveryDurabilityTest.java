@@ -110,19 +110,52 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
     }
 
-    @Test
-    void prefixIsReadableAndReplicatedAfterBothHoldersOfTheSuffixAreLost() throws IOException {
+    /** A continuous head proves that the last flush was never committed. Otherwise that flush is copied first. */
+    @ParameterizedTest
+    @CsvSource({"false, 500000", "true, 501000"})
+    void recoveredLengthSurvivesLossOfBothHoldersOfTheLastFlush(boolean isHeadRestarted, int expectedLength)
+            throws IOException {
         Recording recording = startRecording(500_000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
-        pipeline.getLast().pauseProcess();
-        cluster.crashLeader();
-        network.holdMessages(APPEND.and(matchSource(recording.getClient()))
-                .and(matchDestination(pipeline.getFirst()).negate()));
-        var _ = recording.startFlush(1000);
-        cluster.runFor(Duration.ofMillis(100));
+        crashDuringFlushToHeadAndMiddle(recording);
+        if (isHeadRestarted) {
+            pipeline.getFirst().restartProcess();
+        }
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(expectedLength);
+        pipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
+        pipeline.getLast().startProcess();
+
+        assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(recording.getWrittenBytes(), expectedLength));
+    }
+
+    @Test
+    void flushThatADeadHeadHasReportedNeedsNoCopy() throws IOException {
+        Recording recording = startRecording(1000);
+        recording.flushBytes(1000);
+        runForSeconds(1);
         recording.getClient().crashProcess();
-        pipeline.getLast().crashProcess();
-        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        recording.getPipeline().getFirst().crashProcess();
+        cluster.crashLeader();
+
+        CompletableFuture<Long> recovery = startRecovery();
+        runForSeconds(5);
+
+        assertThat(recovery).isCompletedWithValue(2000L);
+    }
+
+    @Test
+    void prefixIsReadableAndReplicatedAfterBothHoldersOfAnAcceptedSuffixAreLost() throws IOException {
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        crashDuringFlushToHeadAndMiddle(recording);
+        pipeline.getFirst().restartProcess();
+        CompletableFuture<Long> recovery = startRecovery();
+        runForSeconds(8);
+        assertThat(listAlertKinds()).contains("recovery_waits_for_copy");
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(cluster.waitForResult(recovery)).isEqualTo(501_000);
         pipeline.subList(0, 2).forEach(RecoveryDurabilityTest::wipeAndRestart);
         pipeline.getLast().startProcess();
         runForSeconds(5);
@@ -139,7 +172,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     }
 
     @Test
-    void recoveredSuffixOnTwoServersIsCopiedBeforeTheRepairBacklog() throws IOException {
+    void recoveredChunkOnTwoServersIsCopiedBeforeTheRepairBacklog() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
                 SETTINGS,
                 new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 2L * CHUNK_BYTES, 128 << 20, 1 << 30, 16_384)));
@@ -160,7 +193,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
                 .orElseThrow());
         runForSeconds(2);
 
-        assertThat(client.recoverLease(PATH)).isEqualTo(2000);
+        assertThat(client.recoverLease(PATH)).isEqualTo(1000);
         runForSeconds(5);
 
         assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0))).hasSize(3);
@@ -520,7 +553,22 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
         cluster.runFor(Duration.ofMillis(20));
         recording.getClient().crashProcess();
+        // The head of the first chunk reports the commit, so the recovery needs no third holder of the second.
+        runForSeconds(1);
         return new OverlappingFlush(survivor, tailAppend);
+    }
+
+    /** Crashes the writer, the tail and the leader, so that the next leader's view is incomplete. */
+    private void crashDuringFlushToHeadAndMiddle(Recording recording) {
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        pipeline.getLast().pauseProcess();
+        cluster.crashLeader();
+        network.holdMessages(APPEND.and(matchSource(recording.getClient()))
+                .and(matchDestination(pipeline.getFirst()).negate()));
+        var _ = recording.startFlush(1000);
+        cluster.runFor(Duration.ofMillis(100));
+        recording.getClient().crashProcess();
+        pipeline.getLast().crashProcess();
     }
 
     /** Matches reads of the first 500,000 bytes if {@code chunkIndex} is 0, and of later ones otherwise. */

@@ -102,6 +102,8 @@ class ReportRaceTest extends ScenarioFixture {
         recording.getClient().crashProcess();
         staleServer.crashProcess();
         heldAppend.removeRule();
+        // A restarted head no longer knows that the last flush was not committed.
+        recording.getPipeline().getFirst().restartProcess();
         assertThat(client.recoverLease(PATH)).isEqualTo(1500);
         recording.appendFrom(cluster.createClient(), PATH);
         recording.flushBytes(700);
