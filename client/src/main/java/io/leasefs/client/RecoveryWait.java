@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveryTicket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,13 +46,20 @@ final class RecoveryWait implements ClientLoop.Operation {
                         Units.formatDuration(timeout))));
     }
 
+    /** The length leaves out what later writers have appended. */
     static CompletableFuture<InodeStatus> fetchStatus(MetadataClient metadata, RecoveryTicket ticket) {
         return metadata.callLeader(MetadataRequest.newBuilder()
                         .setListChunks(ListChunks.newBuilder()
                                 .setFileId(ticket.getFileId())
                                 .setMaxChunkCount(1)
-                                .setIsStatusOnly(true)))
-                .thenApply(response -> response.getChunkList().getStatus());
+                                .setIsStatusOnly(true)
+                                .setLengthEpoch(ticket.getEpoch())))
+                .thenApply(MetadataResponse::getChunkList)
+                .thenApply(list -> list.hasLengthAtEpoch()
+                        ? list.getStatus().toBuilder()
+                                .setLength(list.getLengthAtEpoch())
+                                .build()
+                        : list.getStatus());
     }
 
     static boolean isRecoveryOver(RecoveryTicket ticket, InodeStatus status) {

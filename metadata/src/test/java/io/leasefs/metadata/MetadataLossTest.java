@@ -18,6 +18,8 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -40,6 +42,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader with an empty log, and a scripted chunk server that holds a replica from a lost log. */
 class MetadataLossTest {
@@ -58,8 +62,11 @@ class MetadataLossTest {
     private long sealedDigest = LOST_CHUNK.computeDigest();
     private boolean isConnectionClosed;
 
+    private LogPosition seenPosition =
+            LogPosition.newBuilder().setGeneration(2).setIndex(50).build();
+
     @BeforeEach
-    void startServers() {
+    void startLeader() {
         loop.execute(() -> {
             storage = new StorageManager(
                     loop, leaderProcess.createWorkerPool(1000), MetadataSettings.DEFAULT, state, new LocationStore());
@@ -67,6 +74,9 @@ class MetadataLossTest {
             storage.onLeaderStart(new SingleMemberContext());
         });
         scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    private void connectChunkServer(long maxFileId) {
         SimulatedProcess process = network.addHost("chunk").startProcess();
         chunkServerLoop = process.createLoop();
         chunkServerLoop.execute(() -> {
@@ -75,6 +85,7 @@ class MetadataLossTest {
             sendMessage(ReportMessage.newBuilder()
                     .setHello(ServerHello.newBuilder()
                             .setName("chunk")
+                            .setMaxFileId(maxFileId)
                             .setEndpoint(
                                     ServerEndpoint.newBuilder().setStorageId(1).setAddress("chunk:7000"))));
         });
@@ -83,6 +94,7 @@ class MetadataLossTest {
 
     @Test
     void refusesServiceUntilOperatorAcceptsLossAndThenKeepsUnknownReplica() {
+        connectChunkServer(0);
         assertThat(storage.findServiceRefusal().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).containsExactly("metadata_loss");
         assertThat(commands).noneMatch(ReportCommand::hasTerm);
@@ -98,6 +110,7 @@ class MetadataLossTest {
 
     @Test
     void closesConnectionWhoseDigestDiffers() {
+        connectChunkServer(0);
         acceptMetadataLoss();
         assertThat(isConnectionClosed).isFalse();
 
@@ -105,6 +118,36 @@ class MetadataLossTest {
         runTicks();
 
         assertThat(isConnectionClosed).isTrue();
+    }
+
+    /** The chunk server has forgotten its log position in a restart, or the log has since passed that position and id. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "0, 7, 20", "10, 0, 20"})
+    void detectsLossThatTheCurrentLogPositionDoesNotShow(long seenIndex, long maxFileId, int fileCount) {
+        seenPosition = LogPosition.newBuilder().setIndex(seenIndex).build();
+        var context = new SingleMemberContext();
+        context.proposeEdit(
+                Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()).build(), session -> {
+                    for (int index = 1; index <= fileCount; index++) {
+                        context.proposeEdit(
+                                Edit.newBuilder()
+                                        .setClientEdit(EditRequest.newBuilder()
+                                                .setSessionId(
+                                                        session.getSession().getSessionId())
+                                                .setRequestId(index)
+                                                .setCreate(
+                                                        CreateFile.newBuilder().setPath("/" + index)))
+                                        .build(),
+                                response -> assertThat(response.hasFailure()).isFalse());
+                    }
+                });
+        scheduler.runFor(Duration.ofMillis(100));
+
+        connectChunkServer(maxFileId);
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        acceptMetadataLoss();
+        assertThat(storage.findServiceRefusal()).isNull();
     }
 
     private void acceptMetadataLoss() {
@@ -135,9 +178,7 @@ class MetadataLossTest {
     }
 
     private void sendMessage(ReportMessage.Builder message) {
-        connection.send(message.setSeenPosition(
-                        LogPosition.newBuilder().setGeneration(2).setIndex(50))
-                .build());
+        connection.send(message.setSeenPosition(seenPosition).build());
     }
 
     private final class ScriptedServer implements ConnectionListener<ReportCommand> {

@@ -59,6 +59,14 @@ public final class ReplicaTable {
         return openReplicas.size() + sealedReplicas.getSize() + duplicates.size();
     }
 
+    /** Returns the greatest file id among the primary replicas, or 0. */
+    public long getMaxFileId() {
+        SealedReplica lastSealed = sealedReplicas.findLastValue();
+        return Math.max(
+                lastSealed == null ? 0 : lastSealed.getChunkId().fileId(),
+                openReplicas.isEmpty() ? 0 : openReplicas.lastKey().fileId());
+    }
+
     /** Returns the XOR digest of the current sealed replicas. */
     public long getSealedDigest() {
         return sealedDigest;

@@ -22,6 +22,7 @@ import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -81,6 +82,10 @@ public final class CommandProcessor {
         if (!deferredCommands.isEmpty()) {
             hungVolume.markFailed(new IOException("it is hung, and delays the term of a new leader"));
         }
+    }
+
+    List<Long> listRunningCopyIds() {
+        return copier.listCopyIds();
     }
 
     /** Handles a command that has a term. */

@@ -90,7 +90,10 @@ public final class ReportService {
     }
 
     ServerHello describeServer() {
-        return identity.toBuilder().setUsage(describeUsage()).build();
+        return identity.toBuilder()
+                .setUsage(describeUsage())
+                .setMaxFileId(table.getMaxFileId())
+                .build();
     }
 
     /** Counts the connected metadata servers to which the last slice has been sent. */
@@ -103,6 +106,7 @@ public final class ReportService {
     public ServerUsage describeUsage() {
         return volumes.describeUsage(pipelineService.getStatistics().getBytesPerSecond())
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
+                .addAllRunningCopyIds(commandProcessor.listRunningCopyIds())
                 .setReplicaCount(table.getReplicaCount())
                 .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())

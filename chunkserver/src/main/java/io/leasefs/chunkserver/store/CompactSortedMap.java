@@ -32,6 +32,10 @@ public final class CompactSortedMap<K extends Comparable<K>, V> {
         return size;
     }
 
+    public synchronized @Nullable V findLastValue() {
+        return pages.isEmpty() ? null : pages.lastEntry().getValue().getLast();
+    }
+
     public synchronized @Nullable V findValue(K key) {
         Map.Entry<K, ArrayList<V>> page = pages.floorEntry(key);
         int index = page == null ? -1 : findIndex(page.getValue(), key);

@@ -81,6 +81,10 @@ public final class ReplicaCopier {
         return job.result;
     }
 
+    public List<Long> listCopyIds() {
+        return List.copyOf(jobsByCopyId.keySet());
+    }
+
     /** Fails the matching copies, except those that are already being installed. */
     public void cancelCopies(Predicate<CopyReplica> filter) {
         for (CopyJob job : List.copyOf(jobsByCopyId.values())) {

@@ -238,7 +238,9 @@ public final class VolumeSet {
             if (volume.isHealthy()) {
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
                         .setUsedBytes(usage.getUsedBytes() + volume.getUsedBytes())
-                        .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes());
+                        .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes())
+                        .setMaxDiskAvailableBytes(
+                                Math.max(usage.getMaxDiskAvailableBytes(), volume.getAvailableBytes()));
             }
         }
         if (checkReplicaLimit()) {

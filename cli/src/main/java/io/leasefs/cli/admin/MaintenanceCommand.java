@@ -50,6 +50,10 @@ final class MaintenanceCommand {
                     throw new IOException(
                             "the maintenance of failure domain %s has ended before it was ready".formatted(domain));
                 }
+                if (status.getMaintenance().getDurationSeconds() != duration.toSeconds()) {
+                    throw new IOException("failure domain %s is in maintenance for %d s, expected %d s; end that first"
+                            .formatted(domain, status.getMaintenance().getDurationSeconds(), duration.toSeconds()));
+                }
                 if (status.getObstacle().isEmpty()) {
                     stdout.printLine("The chunk servers of failure domain %s may be stopped.", domain);
                     return;

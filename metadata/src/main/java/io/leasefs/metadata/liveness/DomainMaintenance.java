@@ -119,6 +119,11 @@ public final class DomainMaintenance {
                 "When its chunk servers run again, run `leasefs admin maintenance end`."));
     }
 
+    /** Counts the logged duration from now. */
+    public void restartDuration() {
+        expiryNanos = scope.getNanos() + TimeUnit.SECONDS.toNanos(maintenance.getDurationSeconds());
+    }
+
     /** A new leader starts the duration again, so a failover never shortens it. */
     private void followLog() {
         Maintenance loggedMaintenance = scope.state().getChunkServers().getMaintenance();
@@ -126,7 +131,7 @@ public final class DomainMaintenance {
             return;
         }
         maintenance = loggedMaintenance;
-        expiryNanos = scope.getNanos() + TimeUnit.SECONDS.toNanos(maintenance.getDurationSeconds());
+        restartDuration();
         dependentChunkCount = 0;
         discardScan();
         List<ChunkServerRecord> servers = scope.state().getChunkServers().getServers().stream()

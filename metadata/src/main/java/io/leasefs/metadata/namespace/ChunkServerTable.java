@@ -69,8 +69,8 @@ public final class ChunkServerTable {
         return maintenance;
     }
 
-    /** Has no effect if the domain is in maintenance already. */
-    void startMaintenance(Maintenance request) throws LeaseFsException {
+    /** If the domain is in maintenance already, changes only the duration, and that only if {@code mayChangeDuration}. */
+    void startMaintenance(Maintenance request, boolean mayChangeDuration) throws LeaseFsException {
         String domain = request.getFailureDomain();
         if (request.getId() == 0
                 || request.getDurationSeconds() < MIN_MAINTENANCE_SECONDS
@@ -82,6 +82,15 @@ public final class ChunkServerTable {
         }
         if (getMaintenance().getId() != 0) {
             if (getMaintenance().getFailureDomain().equals(domain)) {
+                if (mayChangeDuration) {
+                    Maintenance changed =
+                            request.toBuilder().setId(getMaintenance().getId()).build();
+                    getServers().stream()
+                            .filter(ChunkServerRecord::hasMaintenance)
+                            .toList()
+                            .forEach(server -> putServer(
+                                    server.toBuilder().setMaintenance(changed).build()));
+                }
                 return;
             }
             throw LeaseFsException.create(

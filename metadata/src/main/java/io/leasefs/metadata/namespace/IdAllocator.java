@@ -29,6 +29,10 @@ public final class IdAllocator {
         return generation;
     }
 
+    public long getNextInodeId() {
+        return nextInodeId;
+    }
+
     /** Returns the generation of this log before its last raise, or 0. */
     public int getPreviousGeneration() {
         return earlierInodeIdLimits.isEmpty() ? 0 : (int) (earlierInodeIdLimits.topLong() >>> ID_GENERATION_SHIFT);
@@ -54,7 +58,7 @@ public final class IdAllocator {
         return ChunkVersions.getGeneration(epoch);
     }
 
-    static int getIdGeneration(long id) {
+    public static int getIdGeneration(long id) {
         return (int) (id >>> ID_GENERATION_SHIFT);
     }
 

@@ -85,6 +85,15 @@ public final class SealedExtents {
         return lowRun == 0 ? 0 : versionRuns[2 * lowRun - 1];
     }
 
+    /** Returns the length without the last chunks whose version is above {@code epoch}. */
+    public long getLengthAtEpoch(long epoch) {
+        int keptCount = count;
+        for (int run = versionRuns.length - 2; run >= 0 && versionRuns[run + 1] > epoch; run -= 2) {
+            keptCount = (int) versionRuns[run];
+        }
+        return getStartOffset(keptCount);
+    }
+
     /** Returns the version of all nonempty chunks, or 0 if they differ or there is none. */
     public long getUniformVersion() {
         return versionRuns.length == 2 ? versionRuns[1] : 0;

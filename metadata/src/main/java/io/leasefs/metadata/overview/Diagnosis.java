@@ -155,6 +155,7 @@ public final class Diagnosis {
                 .filter(server ->
                         isConnected(server) && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
                 .filter(server -> !isInMaintenance(storage, server))
+                .filter(server -> server.getCapacityBytes() > 0 || server.getFailedDisksCount() == 0)
                 .count();
         if (usableCount < Protocols.REPLICA_COUNT) {
             addFinding(
@@ -175,6 +176,7 @@ public final class Diagnosis {
         }
         List<ChunkServerStatus> liveServers = servers.stream()
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
+                .filter(server -> server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
                 .toList();
         double availableShare = (double) liveServers.stream()
                         .mapToLong(ChunkServerStatus::getAvailableBytes)

@@ -10,8 +10,10 @@ import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
+import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -163,17 +165,27 @@ public final class CopyScheduler {
         }
     }
 
-    /** Gives up the copies that timed out or whose target fell silent. If such a copy still succeeds, repair deletes the surplus replica. */
+    /**
+     * Gives up the copies whose target fell silent, and the overdue ones that their target does not run. A running copy
+     * fails by itself without progress, unless a disk hangs. If an abandoned copy still succeeds, repair deletes the surplus replica.
+     */
     public void expireCopies() {
         List<Copy> expiredCopies = new ArrayList<>();
-        for (var iterator = copiesById.values().iterator(); iterator.hasNext(); ) {
-            Copy copy = iterator.next();
-            if (!copy.target().isResponsive() || scope.getNanos() > copy.deadlineNanos()) {
+        for (var iterator = copiesById.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
+            Long2ObjectMap.Entry<Copy> entry = iterator.next();
+            Copy copy = entry.getValue();
+            if (!copy.target().isResponsive()
+                    || (scope.getNanos() > copy.deadlineNanos() && !isRunning(entry.getLongKey(), copy))) {
                 expiredCopies.add(copy);
                 iterator.remove();
             }
         }
         expiredCopies.forEach(copy -> finishCopy(copy, false));
+    }
+
+    private static boolean isRunning(long copyId, Copy copy) {
+        ServerUsage usage = copy.target().getServer().getUsage();
+        return usage.getRunningCopyIdsList().contains(copyId) && usage.getHungDisksCount() == 0;
     }
 
     private void finishCopy(Copy copy, boolean isSuccess) {

@@ -75,6 +75,10 @@ public final class ReportStream {
         return isResponsive() && isReportComplete && acceptedTerm.equals(term);
     }
 
+    public LogPosition getSeenPosition() {
+        return seenPosition;
+    }
+
     public boolean isReportComplete() {
         return isReportComplete;
     }

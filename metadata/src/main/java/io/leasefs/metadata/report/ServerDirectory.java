@@ -67,7 +67,9 @@ public final class ServerDirectory {
     }
 
     public boolean hasSpace(ServerState server) {
-        return server.usage.getAvailableBytes() >= chunkSizeBytes;
+        return server.usage.getAvailableBytes() >= chunkSizeBytes
+                && (!server.usage.hasMaxDiskAvailableBytes()
+                        || server.usage.getMaxDiskAvailableBytes() >= chunkSizeBytes);
     }
 
     /** Returns the placement policy over the responsive members that have space for a chunk. */

@@ -95,6 +95,15 @@ public final class ServerState implements PlacementCandidate {
         return registration != null && registration.hasMaintenance();
     }
 
+    public boolean hasWorkingDisk() {
+        return usage.getCapacityBytes() > 0;
+    }
+
+    /** Returns whether the server gets new chunks if it has space. */
+    public boolean isUsable() {
+        return isResponsive && isInService() && !isInMaintenance() && hasWorkingDisk();
+    }
+
     /** Returns the logged {@code decommission_id}, or 0. */
     public long getDecommissionId() {
         return registration == null ? 0 : registration.getDecommissionId();

@@ -85,6 +85,9 @@ final class NamespaceReader {
         SealedExtents extents = file.extents();
         ChunkList.Builder list =
                 ChunkList.newBuilder().setStatus(describeInode(file, false)).setSealedLength(extents.getLength());
+        if (request.getLengthEpoch() != 0) {
+            list.setLengthAtEpoch(extents.getLengthAtEpoch(request.getLengthEpoch()));
+        }
         int maxChunkCount = limitPageSize(request.getMaxChunkCount(), MAX_PAGE_CHUNKS);
         long offset = Math.max(0, request.getOffset());
         while (offset < extents.getLength() && list.getSealedChunksCount() < maxChunkCount) {

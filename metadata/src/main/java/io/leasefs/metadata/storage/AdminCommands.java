@@ -1,23 +1,28 @@
 package io.leasefs.metadata.storage;
 
+import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.RepairManager;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SetDecommission;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The operator's decisions for the cases in which the system waits rather than guesses. */
 public final class AdminCommands {
@@ -25,8 +30,15 @@ public final class AdminCommands {
     private final RecoveryManager recoveries;
     private final RepairManager repair;
     private final MetadataLossGuard lossGuard;
+    private final DomainMaintenance maintenance;
 
-    AdminCommands(LeaderScope scope, RecoveryManager recoveries, RepairManager repair, MetadataLossGuard lossGuard) {
+    AdminCommands(
+            LeaderScope scope,
+            RecoveryManager recoveries,
+            RepairManager repair,
+            MetadataLossGuard lossGuard,
+            DomainMaintenance maintenance) {
+        this.maintenance = maintenance;
         this.repair = repair;
         this.scope = scope;
         this.recoveries = recoveries;
@@ -71,12 +83,7 @@ public final class AdminCommands {
                             scope.loop().getRandom().nextLong() | 1,
                             callback);
                 case RECOMMISSION_SERVER_NAME -> setDecommission(request.getRecommissionServerName(), 0, callback);
-                case START_MAINTENANCE ->
-                    scope.proposeEdit(
-                            Edit.newBuilder()
-                                    .setStartMaintenance(request.getStartMaintenance().toBuilder()
-                                            .setId(scope.loop().getRandom().nextLong() | 1)),
-                            callback);
+                case START_MAINTENANCE -> startMaintenance(request.getStartMaintenance(), callback);
                 case END_MAINTENANCE_ID ->
                     scope.proposeEdit(Edit.newBuilder().setEndMaintenanceId(request.getEndMaintenanceId()), callback);
                 case REBALANCE_BYTES_PER_SECOND ->
@@ -122,12 +129,50 @@ public final class AdminCommands {
     private void setDecommission(String name, long decommissionId, Consumer<MetadataResponse> callback)
             throws LeaseFsException {
         ChunkServerRecord server = scope.state().getChunkServers().getServerByName(name);
+        if (decommissionId != 0) {
+            checkUsableServers("decommissioning " + name, other -> other.getStorageId() == server.getStorageId());
+        }
         scope.proposeEdit(
                 Edit.newBuilder()
                         .setSetDecommission(SetDecommission.newBuilder()
                                 .setName(server.getName())
                                 .setDecommissionId(decommissionId)),
                 callback);
+    }
+
+    private void startMaintenance(Maintenance request, Consumer<MetadataResponse> callback) throws LeaseFsException {
+        String domain = request.getFailureDomain();
+        if (scope.state().getChunkServers().getMaintenance().getId() == 0) {
+            checkUsableServers(
+                    "a maintenance of " + domain,
+                    server -> server.getFailureDomain().equals(domain));
+        }
+        scope.proposeEdit(
+                Edit.newBuilder()
+                        .setStartMaintenance(request.toBuilder()
+                                .setId(scope.loop().getRandom().nextLong() | 1)),
+                response -> {
+                    if (!response.hasFailure()) {
+                        maintenance.restartDuration();
+                    }
+                    callback.accept(response);
+                });
+    }
+
+    /** Refuses to take away a server that writers need. The log's own check cannot know of silent servers and offline disks. */
+    private void checkUsableServers(String action, Predicate<ServerState> isLeaving) throws LeaseFsException {
+        List<ServerState> usableServers = scope.directory().getServers().stream()
+                .filter(ServerState::isUsable)
+                .toList();
+        long remainingCount = usableServers.stream().filter(isLeaving.negate()).count();
+        if (remainingCount < usableServers.size() && remainingCount < Protocols.REPLICA_COUNT) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_ENOUGH_SERVERS,
+                    "%s would leave %d chunk servers in service and running, and a chunk needs %d",
+                    action,
+                    remainingCount,
+                    Protocols.REPLICA_COUNT);
+        }
     }
 
     private void declareSilentServersDead(Consumer<MetadataResponse> callback) {

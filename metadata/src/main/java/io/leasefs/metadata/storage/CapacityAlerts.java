@@ -3,6 +3,8 @@ package io.leasefs.metadata.storage;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -13,10 +15,7 @@ import java.util.function.Function;
 final class CapacityAlerts {
     private CapacityAlerts() {}
 
-    static void addAlerts(ClusterStatus.Builder status, long chunkSizeBytes) {
-        List<ChunkServerStatus> liveServers = status.getStorage().getServersList().stream()
-                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
-                .toList();
+    static void addAlerts(ClusterStatus.Builder status, ServerDirectory directory) {
         List<String> failedDisks = listDisks(status, ChunkServerStatus::getFailedDisksList);
         if (!failedDisks.isEmpty()) {
             status.addAlerts(createAlert(
@@ -33,10 +32,10 @@ final class CapacityAlerts {
                     "Writes do not complete on these disks: " + joinNames(hungDisks) + ".",
                     "They get no new chunks, and are taken out of service after 60 s. Check the kernel's log."));
         }
-        long writableCount = liveServers.stream()
-                .filter(server -> server.getAvailableBytes() >= chunkSizeBytes)
-                .count();
-        if (liveServers.size() >= Protocols.REPLICA_COUNT && writableCount < Protocols.REPLICA_COUNT) {
+        List<ServerState> usableServers =
+                directory.getServers().stream().filter(ServerState::isUsable).toList();
+        long writableCount = usableServers.stream().filter(directory::hasSpace).count();
+        if (usableServers.size() >= Protocols.REPLICA_COUNT && writableCount < Protocols.REPLICA_COUNT) {
             status.addAlerts(createAlert(
                     "cluster_full",
                     "%d chunk servers have space for a chunk, and a chunk needs %d."

@@ -44,7 +44,7 @@ final class MetadataLossGuard {
     void recordEvidence(int generation, String description) {
         highestGeneration = Math.max(highestGeneration, generation);
         if (refusal == null) {
-            LOG.warn("Not serving: {}", description);
+            LOG.info("Checking whether this server still leads: {}", description);
             cause = description;
             refusal = LeaseFsException.createFailure(ErrorCode.NOT_LEADER, "%s", description);
         }

@@ -56,12 +56,10 @@ final class PipelineAllocator {
     }
 
     private LeaseFsException createShortageError() {
-        long usableCount = directory.getServers().stream()
-                .filter(server -> server.isResponsive() && server.isInService() && !server.isInMaintenance())
-                .filter(PipelineAllocator::hasWorkingDisk)
-                .count();
+        long usableCount =
+                directory.getServers().stream().filter(ServerState::isUsable).count();
         long notFullCount = directory.getServers().stream()
-                .filter(server -> server.isInService() && (directory.hasSpace(server) || !hasWorkingDisk(server)))
+                .filter(server -> server.isInService() && (directory.hasSpace(server) || !server.hasWorkingDisk()))
                 .count();
         // A writer takes NO_SPACE as final, so it is the answer only if the return of no server would help.
         if (usableCount < Protocols.REPLICA_COUNT || notFullCount >= Protocols.REPLICA_COUNT) {
@@ -77,9 +75,5 @@ final class PipelineAllocator {
                 "fewer than %d chunk servers have space for a chunk of %d bytes",
                 Protocols.REPLICA_COUNT,
                 chunkSizeBytes);
-    }
-
-    private static boolean hasWorkingDisk(ServerState server) {
-        return server.getUsage().getCapacityBytes() > 0 || server.getUsage().getFailedDisksCount() == 0;
     }
 }

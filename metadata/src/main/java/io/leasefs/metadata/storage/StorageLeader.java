@@ -43,9 +43,9 @@ public final class StorageLeader implements ReportListener {
     private final RepairManager repair;
     private final RecoveryManager recoveries;
     private final MetadataLossGuard lossGuard;
+    private final LostEditDetector lostEdits;
     private final RestoreMonitor restoreMonitor;
     private final AdminCommands adminCommands;
-    private final long chunkSizeBytes;
     private final Decommissions decommissions;
     private final DomainMaintenance maintenance;
     private final PeerLinkMonitor peerLinks;
@@ -82,13 +82,16 @@ public final class StorageLeader implements ReportListener {
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, flushes);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
-        adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard);
-        chunkSizeBytes = settings.chunkSizeBytes();
+        lostEdits = new LostEditDetector(scope, (description, generation) -> {
+            lossGuard.recordEvidence(generation, description);
+            stopWork();
+        });
 
         announcer = new PositionAnnouncer(scope);
         openChunks = new OpenChunkMonitor(scope);
         decommissions = new Decommissions(scope);
         maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
+        adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard, maintenance);
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
@@ -164,6 +167,12 @@ public final class StorageLeader implements ReportListener {
         }
     }
 
+    /** Also sees the replicas that were reported before this term. */
+    void visitTrackedChunk(ChunkId chunkId) {
+        lostEdits.checkChunk(chunkId);
+        repair.reconcileChunk(chunkId);
+    }
+
     void onServerChanged(long storageId) {
         monitor.resetTimeout(storageId);
         sweeper.requestSweep();
@@ -183,7 +192,7 @@ public final class StorageLeader implements ReportListener {
         restoreMonitor.describeRestore(status);
         monitor.describeServers(status);
         peerLinks.addAlerts(status);
-        CapacityAlerts.addAlerts(status, chunkSizeBytes);
+        CapacityAlerts.addAlerts(status, scope.directory());
         decommissions.describeDecommissions(status);
         maintenance.describeMaintenance(status);
         recoveries.describeRecoveries(status);
@@ -196,6 +205,7 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onStreamOpened(ReportStream stream) {
+        lostEdits.checkNewStream(stream);
         announcer.addStream(stream);
     }
 
@@ -246,6 +256,7 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
+        lostEdits.checkChunk(chunkId);
         repair.onReplicaReported(stream, chunkId, state);
         if (state == ReplicaState.REMOVED) {
             recoveries.onReplicaRemoved(stream, chunkId);

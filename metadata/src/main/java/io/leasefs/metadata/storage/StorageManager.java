@@ -202,7 +202,7 @@ public final class StorageManager {
             unvisitedTrackedCount--;
             ChunkId chunkId = replicas.rotateTrackedChunks();
             if (leader != null) {
-                leader.getRepair().reconcileChunk(chunkId);
+                leader.visitTrackedChunk(chunkId);
             }
         }
         return unvisitedTrackedCount > 0;

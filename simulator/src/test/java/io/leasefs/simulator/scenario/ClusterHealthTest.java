@@ -2,9 +2,11 @@ package io.leasefs.simulator.scenario;
 
 import static io.leasefs.simulator.scenario.Messages.SEAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.Maintenance;
@@ -110,6 +112,91 @@ class ClusterHealthTest extends ScenarioFixture {
         server.startProcess();
 
         assertThat(cluster.waitForResult(flush)).isEqualTo(recording.getWrittenBytes().length);
+    }
+
+    @Test
+    void flushWaitsThroughShortOutageOfAServersOnlyDisk() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3));
+        Recording recording = startRecording(1000);
+        SimulatedDisk disk = getDisk(cluster.getChunkServers().getFirst());
+        disk.setFailed(true);
+
+        CompletableFuture<Long> flush = recording.startFlush(1000);
+        runForSeconds(12);
+
+        assertThat(listAlertKinds()).doesNotContain("cluster_full");
+        disk.setFailed(false);
+        assertThat(cluster.waitForResult(flush)).isEqualTo(2000);
+    }
+
+    @Test
+    void clusterIsFullIfOnlyADecommissionedServerHasSpace() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4));
+        runAdminCommand(AdminRequest.newBuilder()
+                .setDecommissionServerName(cluster.getChunkServers().getFirst().toString()));
+        SimulatedDisk disk = getDisk(cluster.getChunkServers().getLast());
+        disk.setFull(true);
+        runForSeconds(10);
+
+        assertThat(listAlertKinds()).contains("cluster_full");
+    }
+
+    @Test
+    void clusterIsFullIfNoSingleDiskHasSpaceForAChunk() throws IOException {
+        startCluster(ClusterOptions.DEFAULT
+                .withSettings(
+                        new MetadataSettings(
+                                64 << 20,
+                                SETTINGS.leaseTimeout(),
+                                SETTINGS.deadServerTimeout(),
+                                SETTINGS.partitionHoldTimeout()),
+                        ClusterOptions.DEFAULT.chunkServerSettings())
+                .withServerCounts(3, 3)
+                .withLayout(2, 3));
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks().forEach(disk -> disk.setCapacityBytes(60 << 20));
+            server.restartProcess();
+        }
+        runForSeconds(10);
+
+        assertThat(getFirstServerStatus().getAvailableBytes()).isGreaterThan(64 << 20);
+        assertThat(listAlertKinds()).contains("cluster_full");
+    }
+
+    @Test
+    void refusesToTakeAwayAServerThatWritersNeedBesideASilentOne() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 4));
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        cluster.getChunkServers().getLast().crashProcess();
+        runForSeconds(3);
+
+        assertThatThrownBy(
+                        () -> runAdminCommand(AdminRequest.newBuilder().setDecommissionServerName(server.toString())))
+                .hasMessageContaining("would leave 2 chunk servers");
+        assertThatThrownBy(() -> startMaintenance(server)).hasMessageContaining("would leave 2 chunk servers");
+    }
+
+    @Test
+    void repeatedStartExtendsAMaintenance() throws IOException {
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        startMaintenance(server);
+        runForSeconds(50);
+        startMaintenance(server);
+        runForSeconds(50);
+        assertThat(getLeaderStatus().getStorage().hasMaintenance()).isTrue();
+
+        runAdminCommand(AdminRequest.newBuilder()
+                .setStartMaintenance(Maintenance.newBuilder()
+                        .setFailureDomain(server.getFailureDomain())
+                        .setDurationSeconds(3600)));
+        cluster.crashLeader();
+        runForSeconds(100);
+
+        assertThat(getLeaderStatus().getStorage().hasMaintenance()).isTrue();
+    }
+
+    private List<String> listAlertKinds() throws IOException {
+        return getLeaderStatus().getAlertsList().stream().map(Alert::getKind).toList();
     }
 
     private void startMaintenance(SimulatedChunkServer server) throws IOException {

@@ -16,6 +16,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,22 @@ class RecoveryTest extends StorageFixture {
         pipeline.getLast().crashProcess();
 
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void lateCallerGetsTheRecoveredLengthAndNotTheNextWriters() throws IOException {
+        SimulatedClient lateClient = cluster.createClient();
+        MessageRule polls = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasListChunks)
+                        .and(envelope -> envelope.source().equals(lateClient.getHost())));
+        CompletableFuture<Long> recovery = lateClient.getAsyncClient().recoverLease(PATH);
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+        client.appendFile(PATH).writeAndFlush(cluster.generateBytes(200_000));
+        client.recoverLease(PATH);
+
+        polls.removeRule();
+
+        assertThat(cluster.waitForResult(recovery)).isEqualTo(expectedBytes.length);
     }
 
     @Test

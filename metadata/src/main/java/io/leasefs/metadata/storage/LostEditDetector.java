@@ -1,0 +1,89 @@
+package io.leasefs.metadata.storage;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.IdAllocator;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ServerHello;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Finds evidence of lost edits that stays valid after the log has grown past them again.
+ *
+ * <p>Invariant: a chunk server that this leader has never heard from has its log position and its replicas from earlier
+ * terms, all of whose committed edits were applied when this term began.
+ */
+final class LostEditDetector {
+    private final LeaderScope scope;
+    private final ObjIntConsumer<String> evidenceListener;
+    private final LogPosition startPosition;
+    private final long startInodeIdLimit;
+    private final LongSet contactedStorageIds = new LongOpenHashSet();
+
+    /** @param evidenceListener gets a description, and the generation that the evidence shows */
+    LostEditDetector(LeaderScope scope, ObjIntConsumer<String> evidenceListener) {
+        this.scope = scope;
+        this.evidenceListener = evidenceListener;
+        startPosition = scope.state().getAppliedPosition();
+        startInodeIdLimit = scope.state().getIdAllocator().getNextInodeId();
+    }
+
+    /** Must run before the stream gets a command, and before its server gets a chunk. */
+    void checkNewStream(ReportStream stream) {
+        if (!contactedStorageIds.add(stream.getStorageId())) {
+            return;
+        }
+        ServerHello hello = stream.getServer().getHello();
+        LogPosition position = stream.getSeenPosition();
+        if (LogOrders.POSITION_ORDER.compare(position, startPosition) > 0) {
+            evidenceListener.accept(
+                    "chunk server %s has seen log index %d of generation %d, and this leader began at index %d"
+                            .formatted(
+                                    hello.getName(),
+                                    position.getIndex(),
+                                    position.getGeneration(),
+                                    startPosition.getIndex()),
+                    position.getGeneration());
+        }
+        if (hello.getMaxFileId() >= startInodeIdLimit) {
+            reportFile(stream, hello.getMaxFileId());
+        }
+    }
+
+    /** Checks the replicas that a greeting does not show: those of a late disk, and those of a lost lease. */
+    void checkChunk(ChunkId chunkId) {
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        if (file == null && chunkId.fileId() < scope.state().getIdAllocator().getNextInodeId()) {
+            return;
+        }
+        int generation = scope.term().getGeneration();
+        for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
+            if (file == null) {
+                reportFile(replica.stream(), chunkId.fileId());
+            } else if (replica.getVersion() > file.epoch()
+                    && IdAllocator.getEpochGeneration(replica.getVersion()) == generation) {
+                evidenceListener.accept(
+                        "chunk server %s has seen lease epoch %d of file %d, and this log has epoch %d"
+                                .formatted(
+                                        replica.stream().getServer().getHello().getName(),
+                                        replica.getVersion(),
+                                        file.id(),
+                                        file.epoch()),
+                        generation);
+            }
+        }
+    }
+
+    private void reportFile(ReportStream stream, long fileId) {
+        evidenceListener.accept(
+                "chunk server %s has seen file id %d before this log issued it"
+                        .formatted(stream.getServer().getHello().getName(), fileId),
+                IdAllocator.getIdGeneration(fileId));
+    }
+}
