@@ -34,6 +34,6 @@ final class AcknowledgementPrinter implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdown();
-        Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
     }
 }
