@@ -10,7 +10,7 @@ file was deleted only after its record.
 **Fix.** An index may use the spare segment. A start continues that segment if the rest of it is zeros. If it is used up, the file is
 deleted without a record, after a rename of `log/N.unlogged` that makes the next start compare its catalog with the files.
 
-**Cost.** Such a start lists 256 directories. The `file` store still needs one free block for a seal.
+**Cost.** Such a start lists 256 directories.
 
 **Tests.** `LogSpaceTest`: `sealsOnCompletelyFullDisk`, `fencesOnFullDiskAcrossRestartsAndAppendsOnceSpaceReturns`,
 `freesDedicatedFileAfterSpareSegmentIsUsedUp`.

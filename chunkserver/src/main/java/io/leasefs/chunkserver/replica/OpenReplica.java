@@ -4,7 +4,6 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Progress;
-import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaView;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +86,8 @@ public final class OpenReplica {
         return isCreatedByThisProcess && !stored.isFailed() && stored.getDamage() == null;
     }
 
-    /** Returns whether the last verification hit an I/O error, which an outage of the disk also causes. */
     boolean hasReadError() {
-        ReplicaDamage damage = stored.getDamage();
-        return damage != null && damage.getHasReadError();
+        return ReadErrorRetries.hasReadError(stored);
     }
 
     /** Returns null unless this is a continuous head. */

@@ -50,6 +50,7 @@ public final class ReplicaManager {
     private final ReplicaTable table;
     private final ChunkOperationQueue operations;
     private final DiscardListener discardListener;
+    private final ReadErrorRetries readErrorRetries;
 
     public ReplicaManager(
             EventLoop loop,
@@ -62,6 +63,7 @@ public final class ReplicaManager {
         this.volumes = volumes;
         this.table = table;
         this.operations = new ChunkOperationQueue(loop);
+        this.readErrorRetries = new ReadErrorRetries(loop, table, operations);
         table.loadSealedReplicas(inventory).forEach(this::addLoadedReplica);
         volumes.addChangeListener(this::dropReplicasIfFailed);
         volumes.setReturnListener(this::addReturnedReplicas);
@@ -254,7 +256,7 @@ public final class ReplicaManager {
         return replica != null && !replica.isStale && replica.hasPipelineId(command.getPipelineId()) ? replica : null;
     }
 
-    /** After a read error the version is written again, because only a working disk shows that the error is permanent. */
+    /** After a read error the version is written again, because only a working disk shows that a missing file is lost. */
     private CompletableFuture<Void> storeVersion(OpenReplica replica, long version) {
         UnsealedReplica stored = replica.getStored();
         replica.mayBeOffline = replica.hasReadError();
@@ -271,7 +273,7 @@ public final class ReplicaManager {
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {
-            return result.setIsOffline(volumes.hasOfflineDisk()).build();
+            return result.setIsOffline(volumes.mayHideReplicas()).build();
         }
         UnsealedReplica stored = replica.getStored();
         ReplicaDamage damage = stored.getDamage();
@@ -286,7 +288,7 @@ public final class ReplicaManager {
                 .setIsContinuous(replica.isContinuous())
                 .setDurable(stored.getDurable())
                 .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion())
-                .setIsOffline(replica.mayBeOffline)
+                .setIsOffline(replica.mayBeOffline || stored.isEndProvisional())
                 .build();
     }
 
@@ -312,7 +314,10 @@ public final class ReplicaManager {
     private CompletableFuture<Void> verifyOpenReplica(OpenReplica replica) {
         UnsealedReplica stored = replica.getStored();
         replica.isVerified = false;
-        return recordAnyError(stored, stored.verifyPackets().thenRun(() -> replica.isVerified = true));
+        return recordAnyError(stored, stored.verifyPackets().thenRun(() -> {
+            replica.isVerified = true;
+            readErrorRetries.scheduleRetries(stored);
+        }));
     }
 
     private CompletableFuture<Void> sealOrMarkStale(OpenReplica replica, SealReplica command) {
@@ -467,6 +472,9 @@ public final class ReplicaManager {
                 : demoteReplica(replica);
         if (existing != null) {
             DiskTasks.handleCompletion(loop, demotion, () -> {});
+        }
+        if (replica instanceof UnsealedReplica unsealed) {
+            readErrorRetries.scheduleRetries(unsealed);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
  * that returns a future on a replica at a time; {@link UnsealedReplica#stopAppends} and reads are exempt.
  */
 public interface ReplicaStore {
+    /** Errors that last this long on a disk that stays in service count as bad sectors. */
+    Duration MAX_ERROR_DURATION = Duration.ofHours(1);
+
     /**
      * Returns the inventory, and must complete before any other call. Every unsealed replica in it is verified unless it {@link UnsealedReplica#hasRestoredIndex}, and is
      * durable and closed to appends. The packets of sealed replicas are not read.
@@ -28,6 +32,11 @@ public interface ReplicaStore {
      * {@link UnsealedReplica#fenceReplica} installs it atomically; until then a restart discards it.
      */
     CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
+
+    /** Returns whether I/O errors that may still end have hidden replicas or packets from the load. */
+    default boolean isInventoryProvisional() {
+        return false;
+    }
 
     /** Sets what runs once the store finds that a transient I/O error has left its inventory incomplete. */
     default void setReloadListener(Consumer<IOException> listener) {}

@@ -52,4 +52,7 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
      * for a failed replica.
      */
     CompletableFuture<SealedReplica> sealReplica(long startOffset, long endOffset);
+
+    /** Returns whether I/O errors that may still end hide the last stored packets. */
+    boolean isEndProvisional();
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class StateFile {
     private static final String PATH = "state";
     private static final String TEMPORARY_PATH = "state.temporary";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int SLOT_BYTES = 4096;
     private static final int MAX_CLUSTER_ID_BYTES = 255;
 
@@ -106,9 +106,9 @@ final class StateFile {
             return null;
         }
         int formatVersion = slot.getInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IOException(
-                    "the state file has format version %d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+                    "the state file has format version %d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
         }
         long storageId = slot.getLong();
         LeaderTerm term = LeaderTerm.newBuilder()

@@ -166,6 +166,12 @@ public final class VolumeSet {
         return !returningVolumes.isEmpty() || volumes.stream().anyMatch(Volume::isFailed);
     }
 
+    /** Returns whether a replica that the server now lacks may still appear, because a disk or its records are unreadable. */
+    public boolean mayHideReplicas() {
+        return hasOfflineDisk()
+                || volumes.stream().anyMatch(volume -> volume.getStore().isInventoryProvisional());
+    }
+
     public boolean hasSlowDisk() {
         return volumes.stream()
                 .anyMatch(volume -> !volume.isFailed() && volume.getMonitor().isSlow());

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
 import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +148,34 @@ final class UnreadableSectorTest {
                 path -> path.equals(SEGMENT_PATH) ? new IOException("Input/output error") : null);
 
         assertThat(listDamage(fixture.restartStore())).containsExactly(0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void servesPacketsThatWereUnreadableWhenIndexWasRebuilt(StoreType storeType) throws IOException {
+        fixture = new StoreFixture(
+                storeType == StoreType.LOG ? new LogStoreType(CompactionMode.EAGER) : new FileStoreType(), 1, null);
+        UnsealedReplica open = fixture.createReplica();
+        fixture.appendRange(open, 0, 200_000);
+        fixture.waitFor(open.sealReplica(0, 200_000));
+        fixture.scheduler.runFor(Duration.ofSeconds(30));
+        SealedReplica replica = fixture.restartWithOneReplica(SealedReplica.class);
+        fixture.waitFor(replica.markCorrupt());
+        String path = fixture.simulatedDisk.listFileSizes().keySet().stream()
+                .filter(name -> name.contains("replicas/"))
+                .findFirst()
+                .orElseThrow();
+        byte[] storedBytes = fixture.simulatedDisk.readFile(path);
+        for (int position = storedBytes.length - 1; position > 100_000; position -= SECTOR_BYTES) {
+            fixture.simulatedDisk.makeSectorUnreadable(path, position);
+        }
+        verifyRange(replica, 0, 1);
+
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
+            file.appendDurably(0, ByteBuffer.wrap(storedBytes));
+        }
+
+        assertThat(verifyRange(replica, 0, 200_000)).isEqualTo(200_000);
     }
 
     private void writeReplicas(StoreType storeType) {

@@ -83,7 +83,7 @@ final class ChunkRecovery {
                 member.reset();
             }
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
-            if ((member.hasAnswered() && !member.lacksVersion())
+            if ((member.hasAnswered() && !member.lacksVersion() && !member.hasReadError())
                     || stream == null
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
@@ -322,6 +322,11 @@ final class ChunkRecovery {
 
         boolean hasReplica() {
             return answer != null && answer.getIsPresent();
+        }
+
+        /** Returns whether another fence may find more packets. */
+        boolean hasReadError() {
+            return answer != null && answer.getDamage().getHasReadError();
         }
 
         /** Returns whether the member answered with a replica that will be stale, for lack of the new version. */

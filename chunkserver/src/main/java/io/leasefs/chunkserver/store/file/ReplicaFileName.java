@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.file;
 import com.google.common.base.Splitter;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.Progress;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * a creation or a fence writes no data block. A fence needs only a directory sync, which many of them share.
  *
  * @param serialNumber is unique on the disk, so that two replicas of one chunk never share a name
+ * @param extent that of a sealed replica without a footer, for which a full disk had no space; otherwise null
  */
-record ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
+record ReplicaFileName(
+        Kind kind,
+        long serialNumber,
+        ReplicaHeader header,
+        @Nullable Progress extent) {
     static final String DIRECTORY = "replicas";
+
+    ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
+        this(kind, serialNumber, header, null);
+    }
 
     /** The extension of the name. */
     enum Kind {
@@ -33,9 +43,10 @@ record ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
         String pipelineFields = kind.hasPipeline()
                 ? "_" + Long.toUnsignedString(header.attempt()) + "_" + Long.toHexString(header.pipelineId())
                 : "";
+        String extentFields = extent == null ? "" : "_" + extent.getStartOffset() + "_" + extent.getEndOffset();
         return DIRECTORY + "/" + Long.toUnsignedString(header.chunkId().fileId()) + "_"
                 + Integer.toUnsignedString(header.chunkId().chunkIndex()) + "_"
-                + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + "."
+                + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + extentFields + "."
                 + kind.name().toLowerCase(Locale.ROOT);
     }
 
@@ -48,7 +59,7 @@ record ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
         try {
             Kind kind = Kind.valueOf(name.substring(dotIndex + 1).toUpperCase(Locale.ROOT));
             List<String> fields = Splitter.on('_').splitToList(name.substring(0, dotIndex));
-            if (fields.size() != (kind.hasPipeline() ? 6 : 4)) {
+            if (fields.size() != 6 && (kind.hasPipeline() || fields.size() != 4)) {
                 return null;
             }
             var header = new ReplicaHeader(
@@ -57,7 +68,13 @@ record ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
                     kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(4)) : 0,
                     kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(5), 16) : 0,
                     kind == Kind.FENCED);
-            var fileName = new ReplicaFileName(kind, Long.parseLong(fields.get(3)), header);
+            Progress extent = kind.hasPipeline() || fields.size() == 4
+                    ? null
+                    : Progress.newBuilder()
+                            .setStartOffset(Long.parseUnsignedLong(fields.get(4)))
+                            .setEndOffset(Long.parseUnsignedLong(fields.get(5)))
+                            .build();
+            var fileName = new ReplicaFileName(kind, Long.parseLong(fields.get(3)), header, extent);
             return fileName.getPath().equals(DIRECTORY + "/" + name) ? fileName : null;
         } catch (IllegalArgumentException _) {
             return null;

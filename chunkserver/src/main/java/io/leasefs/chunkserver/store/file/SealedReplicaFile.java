@@ -22,6 +22,10 @@ final class SealedReplicaFile implements SealedReplica {
     private final int chunkIndex;
     private final long version;
     private final long serialNumber;
+
+    /** Null unless the file has no footer. */
+    private final @Nullable Progress extent;
+
     private volatile boolean isCorrupt;
 
     /** Guarded by this object's monitor, which only disk tasks take, so that no open falls within a rename. */
@@ -33,6 +37,7 @@ final class SealedReplicaFile implements SealedReplica {
         this.chunkIndex = fileName.header().chunkId().chunkIndex();
         this.version = fileName.header().version();
         this.serialNumber = fileName.serialNumber();
+        this.extent = fileName.extent();
         this.hasCorruptName = fileName.kind() == Kind.CORRUPT;
         this.isCorrupt = hasCorruptName;
     }
@@ -68,7 +73,15 @@ final class SealedReplicaFile implements SealedReplica {
     public ByteBuf readPackets(long offset, int length) throws IOException {
         try (PacketReader reader = openReader()) {
             PacketIndex index = store.indexCache.getIfPresent(serialNumber);
-            return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
+            try {
+                return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
+            } catch (IOException e) {
+                if (index == null || !isCorrupt) {
+                    throw e;
+                }
+                // A scan may have built the cached index during read errors that have ended.
+                return reader.readPackets(loadIndex(reader), offset, length);
+            }
         }
     }
 
@@ -96,7 +109,9 @@ final class SealedReplicaFile implements SealedReplica {
     private PacketIndex loadIndex(PacketReader reader) throws IOException {
         PacketIndex index;
         try {
-            index = IndexFooter.readFooter(reader.file(), getChunkId(), version);
+            index = extent == null
+                    ? IndexFooter.readFooter(reader.file(), getChunkId(), version)
+                    : reader.scanSealedExtent(extent);
         } catch (DamagedReplicaException e) {
             if (!isCorrupt) {
                 throw e;
@@ -124,6 +139,7 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private String formatPath(Kind kind) {
-        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(getChunkId(), version, 0, 0, false)).getPath();
+        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(getChunkId(), version, 0, 0, false), extent)
+                .getPath();
     }
 }

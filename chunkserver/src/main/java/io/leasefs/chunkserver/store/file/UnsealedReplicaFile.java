@@ -10,6 +10,7 @@ import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -79,17 +80,33 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     @Override
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
-        var sealedName = new ReplicaFileName(Kind.SEALED, serialNumber, getHeader());
-        return store.changeDirectory(() -> {
-                    try (DiskFile file = store.disk.openFile(getPath())) {
-                        file.truncate(sealedIndex.packetBytes());
-                        file.appendDurably(
-                                sealedIndex.packetBytes(),
-                                IndexFooter.encodeFooter(getChunkId(), getVersion(), sealedIndex));
-                    }
+        return DiskTasks.submitTask(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
+                    var sealedName = new ReplicaFileName(
+                            Kind.SEALED,
+                            serialNumber,
+                            getHeader(),
+                            tryAppendFooter(sealedIndex) ? null : sealedIndex.extent());
                     renameFile(sealedName);
+                    return sealedName;
                 })
-                .thenApply(_ -> new SealedReplicaFile(store, sealedName));
+                .thenCompose(sealedName ->
+                        store.directorySyncer.syncDirectory().thenApply(_ -> new SealedReplicaFile(store, sealedName)));
+    }
+
+    /** Returns false if the disk is full. The file then ends with its last packet. */
+    private boolean tryAppendFooter(PacketIndex sealedIndex) throws IOException {
+        try (DiskFile file = store.disk.openFile(getPath())) {
+            file.truncate(sealedIndex.packetBytes());
+            try {
+                file.appendDurably(
+                        sealedIndex.packetBytes(), IndexFooter.encodeFooter(getChunkId(), getVersion(), sealedIndex));
+                return true;
+            } catch (DiskFullException _) {
+                file.truncate(sealedIndex.packetBytes());
+                file.sync();
+                return false;
+            }
+        }
     }
 
     @Override

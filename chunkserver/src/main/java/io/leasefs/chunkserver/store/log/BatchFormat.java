@@ -79,6 +79,18 @@ record BatchFormat(long salt) {
         }
     }
 
+    /** Returns the segment's first intact batch after the payload byte at {@code payloadAddress}, or null. Blocks. */
+    @Nullable
+    Batch findNextBatch(ReadableFile segmentFile, long payloadAddress) throws IOException {
+        Batch batch = null;
+        for (long address = Addresses.alignToBlock(payloadAddress + 1);
+                batch == null && Addresses.getPosition(address) < segmentFile.getSize();
+                address += Disk.BLOCK_BYTES) {
+            batch = readBatch(segmentFile, address);
+        }
+        return batch;
+    }
+
     /**
      * Returns whether an interrupted write explains that no intact batch starts at {@code address}. Such a write leaves
      * the file short, or whole sectors of zeros. Any other content is damage. Blocks.

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ReadableFile;
@@ -125,7 +126,7 @@ final class ExtentReader implements ReadableFile {
     private DiskFile openSegment(long address) throws IOException {
         int segment = Addresses.getSegment(address);
         if (segment == Addresses.getSegment(Addresses.LOST_ADDRESS)) {
-            throw new IOException("the log has lost the record of bytes of replica " + serialNumber);
+            throw new DamagedReplicaException("the log has lost the record of bytes of replica " + serialNumber, null);
         }
         if (segmentFile == null || openSegment != segment) {
             close();

@@ -79,6 +79,26 @@ final class LogReader {
         }
     }
 
+    /** A rebuilt index lacks the packets that were unreadable at its time, so a read that fails with one rebuilds it. */
+    ByteBuf readSealedPackets(Sealed entry, ChunkId chunkId, long offset, int length) throws IOException {
+        LoadedIndex cachedIndex = indexesByAddress.getIfPresent(new IndexKey(entry));
+        try {
+            return readIndexedPackets(entry, chunkId, offset, length);
+        } catch (IOException error) {
+            if (cachedIndex == null || !cachedIndex.isRebuilt()) {
+                throw error;
+            }
+            indexesByAddress.invalidate(new IndexKey(entry));
+            return readIndexedPackets(entry, chunkId, offset, length);
+        }
+    }
+
+    private ByteBuf readIndexedPackets(Sealed entry, ChunkId chunkId, long offset, int length) throws IOException {
+        try (PacketReader packets = openPackets(entry, chunkId)) {
+            return packets.readPackets(getIndex(entry).packets(), offset, length);
+        }
+    }
+
     /** Implements {@link io.leasefs.chunkserver.store.SealedReplica#findCachedPackets}. Unlike the others, never blocks. */
     @Nullable
     ByteBuf findCachedPackets(long serialNumber, long offset, int length) {

@@ -61,6 +61,7 @@ public final class LogReplicaStore implements ReplicaStore {
     private final long maxSegmentBytes;
     private final CompactionMode compactionMode;
     private final Catalog catalog = new Catalog(this);
+    private boolean isInventoryProvisional = true;
     private Consumer<IOException> reloadListener = _ -> {};
     private @Nullable OpenLog log;
     private @Nullable DedicatedFiles dedicatedFiles;
@@ -131,6 +132,11 @@ public final class LogReplicaStore implements ReplicaStore {
     }
 
     @Override
+    public boolean isInventoryProvisional() {
+        return isInventoryProvisional;
+    }
+
+    @Override
     public void setReloadListener(Consumer<IOException> listener) {
         reloadListener = listener;
     }
@@ -194,6 +200,7 @@ public final class LogReplicaStore implements ReplicaStore {
         var openLog = new OpenLog(
                 maintenanceLoop,
                 attachedDisk,
+                loadedLog.format(),
                 catalog,
                 new LogReader(attachedDisk.disk(), allocator, catalog),
                 writer,
@@ -242,6 +249,7 @@ public final class LogReplicaStore implements ReplicaStore {
                     .watchErrors(
                             openLog,
                             () -> {
+                                isInventoryProvisional = false;
                                 spaceReclaimer.start();
                                 getDefragmenter().start();
                             },

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 record OpenLog(
         EventLoop loop,
         AttachedDisk attachedDisk,
+        BatchFormat format,
         Catalog catalog,
         LogReader reader,
         LogWriter writer,

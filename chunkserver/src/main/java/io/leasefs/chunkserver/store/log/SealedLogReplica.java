@@ -3,7 +3,6 @@ package io.leasefs.chunkserver.store.log;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
-import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.protocol.ChunkId;
@@ -106,11 +105,8 @@ final class SealedLogReplica implements SealedReplica {
     @Override
     public ByteBuf readPackets(long offset, int length) throws IOException {
         LogReader reader = store.getLog().reader();
-        return reader.readReplica(serialNumber, entry -> {
-            try (PacketReader packets = reader.openPackets(entry, getChunkId())) {
-                return packets.readPackets(reader.getIndex((Sealed) entry).packets(), offset, length);
-            }
-        });
+        return reader.readReplica(
+                serialNumber, entry -> reader.readSealedPackets((Sealed) entry, getChunkId(), offset, length));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
+import static io.leasefs.chunkserver.store.ReplicaStore.MAX_ERROR_DURATION;
+
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -15,8 +17,6 @@ import org.slf4j.LoggerFactory;
  * catalog is provisional: a checkpoint or a reclamation based on it could destroy intact replicas.
  */
 record UnreadBatches(Disk disk, BatchFormat format, List<Long> addresses) {
-    /** Errors that last this long on a disk that stays in service count as bad sectors. */
-    static final Duration MAX_ERROR_DURATION = Duration.ofHours(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(UnreadBatches.class);
     private static final long MIN_PROBE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();

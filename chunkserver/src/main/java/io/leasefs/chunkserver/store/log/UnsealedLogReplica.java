@@ -13,7 +13,9 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.wire.HeaderRecord;
 import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -146,6 +148,31 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         if (log.catalog().getSegments().hasFailedSync(getExtents().computeFootprint())) {
             throw new IOException("the sync of a segment with its packets failed");
         }
+    }
+
+    /**
+     * A batch repeats the records of the previous one only after the sync of that. A move proves nothing, because it also
+     * copies torn bytes.
+     */
+    @Override
+    protected boolean isSyncProven(long position) throws IOException {
+        return log.reader().readReplica(serialNumber, entry -> {
+            ExtentMap extents = log.reader().getExtents(entry);
+            int index = extents.findExtent(position);
+            long address = extents.getAddress(index) + position - extents.getPosition(index);
+            try (DiskFile file = log.attachedDisk().disk().openFile(Addresses.getFilePath(address, serialNumber))) {
+                BatchFormat.Batch nextBatch =
+                        log.format().findNextBatch(new ReadAheadFile(file, LogLoader.READ_BYTES), address);
+                return nextBatch != null
+                        && nextBatch.table().getPrevious().getRecordsList().stream()
+                                .anyMatch(record -> record.hasAppend() && record.getSerialNumber() == serialNumber);
+            } catch (ResourceLimitException error) {
+                throw error;
+            } catch (IOException _) {
+                // The unreadable bytes are not those of this replica.
+                return false;
+            }
+        });
     }
 
     private ExtentMap getExtents() {

@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
@@ -68,6 +69,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     private volatile boolean hasRestoredIndex;
 
+    /** The time since which every scan has met a device error, or null if the last one met none. */
+    private volatile @Nullable Long deviceErrorNanoTime;
+
     private final AppendQueue queue = new AppendQueue();
     private @Nullable AppendListener appendListener;
     private EventLoop.@Nullable Timer deferralTimer;
@@ -109,6 +113,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     /** Makes durable what an earlier process wrote. Blocks. */
     protected abstract void syncLoadedPackets() throws IOException;
 
+    /** Returns whether the store can prove that an earlier process synced the stored byte at {@code position}. Blocks. */
+    protected boolean isSyncProven(long position) throws IOException {
+        return false;
+    }
+
     /** Runs once, after the last {@link #storePackets} has completed. */
     protected void releaseAppendResources() {}
 
@@ -135,6 +144,17 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     @Override
     public final @Nullable ReplicaDamage getDamage() {
         return damage;
+    }
+
+    @Override
+    public final boolean isEndProvisional() {
+        Long startNanoTime = deviceErrorNanoTime;
+        ReplicaDamage currentDamage = damage;
+        return currentDamage != null
+                && currentDamage.getTail() == ReplicaDamage.Tail.DAMAGED
+                && (getStore().isInventoryProvisional()
+                        || (startNanoTime != null
+                                && loop.getNanoTime() - startNanoTime < ReplicaStore.MAX_ERROR_DURATION.toNanos()));
     }
 
     @Override
@@ -261,13 +281,15 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private PacketScan scanStoredPackets(PacketIndexBuilder builder) throws IOException {
         var scanner = new PacketScanner(builder);
         try {
-            return readStoredPackets(reader ->
-                    scanner.scanPackets(reader, isLoaded ? reader.file().getSize() : index.packetBytes(), !isLoaded));
+            return readStoredPackets(reader -> scanner.scanPackets(
+                    reader,
+                    isLoaded ? reader.file().getSize() : index.packetBytes(),
+                    position -> !isLoaded || isSyncProven(position)));
         } catch (ResourceLimitException e) {
             throw e;
         } catch (IOException e) {
             logError("Cannot read", e);
-            return scanner.abortScan();
+            return scanner.abortScan(e);
         }
     }
 
@@ -275,9 +297,14 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private void applyScan(PacketScan scan) {
         ReplicaDamage previousDamage = damage;
         boolean isIndexIncomplete = previousDamage != null && previousDamage.getHasReadError();
-        if (scan.index().packetBytes() > index.packetBytes() || (isIndexIncomplete && scan.damage() == null)) {
+        ReplicaDamage scanDamage = scan.damage();
+        boolean isScanComplete = scanDamage == null
+                || (!scanDamage.getHasReadError() && scan.index().packetBytes() == index.packetBytes());
+        if (scan.index().packetBytes() > index.packetBytes() || (isIndexIncomplete && isScanComplete)) {
             index = scan.index();
         }
+        deviceErrorNanoTime =
+                scan.hasDeviceError() ? requireNonNullElse(deviceErrorNanoTime, loop.getNanoTime()) : null;
         durable = scan.prefix();
         damage = scan.damage();
         if (scan.index().packetBytes() < index.packetBytes()) {

@@ -8,6 +8,7 @@ import io.leasefs.protocol.disk.ReadableFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
@@ -28,9 +29,20 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         return scanDurableBytes(limitBytes).index();
     }
 
+    /** Indexes a file of packets that was sealed to {@code extent}. It throws unless all are intact and cover it. */
+    public PacketIndex scanSealedExtent(Progress extent) throws IOException {
+        PacketScan scan = scanDurableBytes(file.getSize());
+        if (scan.damage() != null
+                || scan.prefix().getStartOffset() > extent.getStartOffset()
+                || scan.prefix().getEndOffset() < extent.getEndOffset()) {
+            throw new DamagedReplicaException("replica of chunk " + chunkId + " has damaged or missing packets", null);
+        }
+        return scan.index().withExtent(extent.getStartOffset(), extent.getEndOffset());
+    }
+
     /** Does what {@link #scanPackets} does, and describes the damage too. */
     public PacketScan scanDurableBytes(long limitBytes) throws IOException {
-        return new PacketScanner(new PacketIndexBuilder()).scanPackets(this, limitBytes, true);
+        return new PacketScanner(new PacketIndexBuilder()).scanPackets(this, limitBytes, _ -> true);
     }
 
     /** Adds the intact, consecutive packets at the start of {@code buffer} to {@code builder}, and returns their length. */
@@ -138,7 +150,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
             IOException error = tryRead(buffer, position, lengthBytes);
             if (error != null) {
                 errorListener.accept(error);
-                readBlocks(buffer, position, lengthBytes);
+                readBlocks(buffer, position, lengthBytes, errorListener);
             }
             return buffer;
         } catch (IOException e) {
@@ -148,12 +160,17 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
     }
 
-    private void readBlocks(ByteBuf buffer, long position, int lengthBytes) throws IOException {
+    private void readBlocks(ByteBuf buffer, long position, int lengthBytes, Consumer<IOException> errorListener)
+            throws IOException {
         int failedCount = 0;
         for (int index = 0; index < lengthBytes && failedCount < MAX_FAILED_BLOCK_COUNT; index = buffer.writerIndex()) {
             int blockBytes =
                     Math.min(lengthBytes - index, Disk.BLOCK_BYTES - (int) ((position + index) % Disk.BLOCK_BYTES));
-            failedCount += tryRead(buffer, position + index, blockBytes) == null ? 0 : 1;
+            IOException error = tryRead(buffer, position + index, blockBytes);
+            if (error != null) {
+                errorListener.accept(error);
+                failedCount++;
+            }
             buffer.writeZero(index + blockBytes - buffer.writerIndex());
         }
     }

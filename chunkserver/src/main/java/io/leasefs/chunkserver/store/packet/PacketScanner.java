@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.packet;
 
+import com.google.common.base.Throwables;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
@@ -9,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,28 +24,30 @@ final class PacketScanner {
     /** Bounds a fence result. The bytes after the last reported extent count as a damaged tail. */
     private static final int MAX_EXTENT_COUNT = 64;
 
+    /** Tells damage from a torn write: a byte that was synced cannot be torn. */
+    interface SyncEvidence {
+        boolean isSynced(long position) throws IOException;
+    }
+
     private final PacketIndexBuilder builder;
 
     /** The gapless extents that damaged bytes have ended. The first one is empty if the first packet is damaged. */
     private final List<Progress> endedExtents = new ArrayList<>();
 
     private boolean hasReadError;
+    private boolean hasDeviceError;
 
     /** @param builder holds the packets that were verified earlier, and gets those that the scan finds */
     PacketScanner(PacketIndexBuilder builder) {
         this.builder = builder;
     }
 
-    /**
-     * Scans up to the position {@code limitBytes}. Blocks.
-     *
-     * @param isDurable whether all of those bytes are known to have been synced, so that none can be torn
-     */
-    PacketScan scanPackets(PacketReader reader, long limitBytes, boolean isDurable) throws IOException {
+    /** Scans up to the position {@code limitBytes}. Blocks. */
+    PacketScan scanPackets(PacketReader reader, long limitBytes, SyncEvidence evidence) throws IOException {
         long position = builder.getPacketBytes();
         while (position < limitBytes) {
             int lengthBytes = (int) Math.min(limitBytes - position, BUFFER_BYTES);
-            ByteBuf buffer = reader.readBuffer(position, lengthBytes, _ -> hasReadError = true);
+            ByteBuf buffer = reader.readBuffer(position, lengthBytes, this::recordReadError);
             try {
                 int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
                 position += scanBuffer(buffer, position, startLimit, reader.chunkId());
@@ -53,13 +58,22 @@ final class PacketScanner {
         if (builder.getPacketBytes() == limitBytes) {
             return summarizeScan(Tail.INTACT);
         }
-        return summarizeScan(isDurable || hasReadError ? Tail.DAMAGED : classifyTail(reader, limitBytes));
+        return summarizeScan(
+                hasReadError || evidence.isSynced(builder.getPacketBytes())
+                        ? Tail.DAMAGED
+                        : classifyTail(reader, limitBytes));
     }
 
     /** Ends a scan whose remaining bytes cannot be read at all. */
-    PacketScan abortScan() {
-        hasReadError = true;
+    PacketScan abortScan(IOException error) {
+        recordReadError(error);
         return summarizeScan(Tail.DAMAGED);
+    }
+
+    private void recordReadError(IOException error) {
+        Throwable cause = Throwables.getRootCause(error);
+        hasReadError = true;
+        hasDeviceError |= !(cause instanceof NoSuchFileException || cause instanceof DamagedReplicaException);
     }
 
     /** Adds the packets that start below {@code startLimit}, and returns the index at which the scan continues. */
@@ -94,7 +108,7 @@ final class PacketScanner {
      */
     private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
         int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), MAX_PACKET_BYTES);
-        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, _ -> hasReadError = true);
+        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, this::recordReadError);
         try {
             int byteCount = packet.writerIndex();
             boolean isCutShort = byteCount < Packets.HEADER_BYTES
@@ -121,12 +135,12 @@ final class PacketScanner {
         List<Progress> extents = new ArrayList<>(endedExtents);
         extents.add(builder.getLastExtent());
         if (tail == Tail.INTACT && extents.size() == 1) {
-            return new PacketScan(index, extents.getFirst(), null);
+            return new PacketScan(index, extents.getFirst(), null, false);
         }
         ReplicaDamage.Builder damage = ReplicaDamage.newBuilder()
                 .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), MAX_EXTENT_COUNT)))
                 .setTail(extents.size() > MAX_EXTENT_COUNT ? Tail.DAMAGED : tail)
                 .setHasReadError(hasReadError);
-        return new PacketScan(index, extents.getFirst(), damage.build());
+        return new PacketScan(index, extents.getFirst(), damage.build(), hasDeviceError);
     }
 }

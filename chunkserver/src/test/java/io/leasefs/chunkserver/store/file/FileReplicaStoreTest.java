@@ -1,15 +1,18 @@
 package io.leasefs.chunkserver.store.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.store.AbstractReplicaStoreTest;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.protocol.wire.Progress;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -68,7 +71,6 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
     }
 
     @Test
-    @ExpectedFailure("the file store needs free space for the index of a seal")
     void sealsOnCompletelyFullDisk() {
         var fullFixture = new StoreFixture(new FileStoreType(), 1, null);
         UnsealedReplica replica = fullFixture.createReplica();
@@ -79,5 +81,31 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
         fullFixture.waitUntil(seal::isDone);
 
         assertThat(seal).isCompleted();
+    }
+
+    @Test
+    void loadsVerifiesAndDeletesReplicaThatWasSealedOnFullDisk() throws IOException {
+        var fullFixture = new StoreFixture(new FileStoreType(), 1, null);
+        UnsealedReplica open = fullFixture.createReplica();
+        fullFixture.appendRange(open, 0, 200_000);
+        fullFixture.simulatedDisk.setFull(true);
+        fullFixture.waitFor(open.sealReplica(1000, 150_000));
+
+        SealedReplica replica = fullFixture.restartWithOneReplica(SealedReplica.class);
+        assertThat(replica.readExtent())
+                .isEqualTo(Progress.newBuilder()
+                        .setStartOffset(1000)
+                        .setEndOffset(150_000)
+                        .build());
+        StoreFixture.verifyRange(replica, 1000, 150_000);
+
+        fullFixture.simulatedDisk.listFileSizes().keySet().forEach(path -> fullFixture.simulatedDisk.flipBit(path, 0));
+        assertThatThrownBy(replica::readExtent).isInstanceOf(DamagedReplicaException.class);
+        fullFixture.waitFor(replica.markCorrupt());
+        SealedReplica corruptReplica = fullFixture.restartWithOneReplica(SealedReplica.class);
+        StoreFixture.verifyRange(corruptReplica, 70_000, 150_000);
+
+        fullFixture.waitFor(corruptReplica.deleteReplica());
+        assertThat(fullFixture.simulatedDisk.listFileSizes()).isEmpty();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
@@ -13,6 +14,7 @@ import io.leasefs.chunkserver.wire.LogRecord;
 import io.leasefs.chunkserver.wire.MoveRecord;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import java.io.IOException;
@@ -72,7 +74,7 @@ final class LogLoadErrorTest {
         failSegmentOpens();
         fixture.restartStore();
 
-        fixture.scheduler.runFor(UnreadBatches.MAX_ERROR_DURATION.plusMinutes(2));
+        fixture.scheduler.runFor(ReplicaStore.MAX_ERROR_DURATION.plusMinutes(2));
 
         assertThat(fixture.listSegments()).isEmpty();
     }
@@ -152,6 +154,30 @@ final class LogLoadErrorTest {
 
         assertThat(fixture.restartWithOneReplica(UnsealedReplica.class).getDamage())
                 .isNotNull();
+    }
+
+    @Test
+    void reportsZeroedLastPacketAsDamagedWhenLaterBatchProvesItsSync() throws IOException {
+        UnsealedReplica replica = fixture.createReplica();
+        fixture.appendPacket(replica, 0, 10_000, true);
+        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 10_000);
+        fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(1)));
+        fixture.host.cutPower();
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile("log/1.segment")) {
+            // The creation takes one block, and the append three.
+            file.appendDurably(2 * Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
+        }
+
+        // The second start loads a checkpoint, and replays nothing.
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThat(fixture.restartStore())
+                    .filteredOn(loaded -> loaded.getChunkId().equals(replica.getChunkId()))
+                    .extracting(loaded -> ((UnsealedReplica) loaded).getDamage())
+                    .containsExactly(ReplicaDamage.newBuilder()
+                            .setTail(ReplicaDamage.Tail.DAMAGED)
+                            .build());
+            fixture.scheduler.runFor(Duration.ofSeconds(5));
+        }
     }
 
     @Test

@@ -22,7 +22,7 @@ public final class LogReplicaStoreTest extends AbstractReplicaStoreTest {
             this(CompactionMode.LAZY);
         }
 
-        LogStoreType(CompactionMode compactionMode) {
+        public LogStoreType(CompactionMode compactionMode) {
             this.compactionMode = compactionMode;
         }
 

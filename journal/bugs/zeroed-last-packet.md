@@ -1,0 +1,18 @@
+# A zeroed last packet shortened an open replica silently
+
+**Found by** a model-run review of the shared log, and then reproduced on a simulated disk.
+
+**Symptom.** A device replaced a sector of an open replica's last packet with zeros. After a restart the replica was reported as intact, and shorter.
+
+**Cause.** The scan took every such packet for a torn write, however long ago it had been synced.
+
+**Fix.** A batch repeats the records of the previous one only after the sync of that. The `log` store looks for this copy, and then reports damage.
+
+**Cost.** A start reads up to one more batch per torn replica.
+
+**Test.** `LogLoadErrorTest.reportsZeroedLastPacketAsDamagedWhenLaterBatchProvesItsSync`.
+
+**Still open** for the last batch of a segment, and in the `file` store (`reportsOpenReplicaAsDamagedWhenLastTableIsZeroed`). A power loss
+during a write with one sync can leave any of its sectors zero, so both faults give the same bytes on the disk, and no load can tell them apart.
+Reporting both as damage would leave recoveries to an operator after a power loss. A second sync before each acknowledgement would double
+the flush wait, and only move the problem to its own block. It would save no byte: a flush is lost only if its other two replicas are lost too.
