@@ -2,8 +2,10 @@ package io.leasefs.testkit.servers;
 
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -63,8 +65,8 @@ final class DiscardChecker {
     private final Map<Envelope.StreamKey, ReplicaKey> replicasByStream = new HashMap<>();
     private final Set<ServerChunk> orderedDeletions = new HashSet<>();
 
-    /** The servers that have reported two sealed replicas of one chunk, which share a claim. */
-    private final Set<ReplicaKey> sharedClaims = new HashSet<>();
+    /** A server's sealed replicas of one chunk share a claim. This counts the reported ones beyond the first. */
+    private final Multiset<ReplicaKey> sharedClaims = HashMultiset.create();
 
     DiscardChecker(SimulatedServers cluster) {
         this.cluster = cluster;
@@ -230,9 +232,8 @@ final class DiscardChecker {
             var chunk = new ChunkKey(report.getFileId(), report.getChunkIndex(), report.getVersion());
             if (report.getState() == ReplicaState.SEALED || report.getState() == ReplicaState.CORRUPT) {
                 addSealedClaim(storageId, report.getFileId(), report.getChunkIndex(), report.getVersion());
-                if (++sealedCount > 1) {
-                    sharedClaims.add(new ReplicaKey(storageId, chunk, PipelineIds.SEALED_COPY));
-                }
+                var key = new ReplicaKey(storageId, chunk, PipelineIds.SEALED_COPY);
+                sharedClaims.setCount(key, Math.max(sharedClaims.count(key), sealedCount++));
             } else {
                 addClaim(new ReplicaKey(storageId, chunk, report.getPipelineId()), toRange(report.getDurable()));
             }
