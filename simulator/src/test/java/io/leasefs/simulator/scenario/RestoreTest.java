@@ -153,10 +153,13 @@ class RestoreTest {
     void deletionOfUnknownReplicasSparesTheLastSourceOfAChunk() throws IOException {
         startRecording(1);
         flushBytes(1000);
-        writeBytes(CHUNK_BYTES / 2);
-        runForSeconds(3);
+        runForSeconds(1);
         var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
-        SimulatedChunkServer staleServer = cluster.getPipeline(PATH).getLast();
+        SimulatedChunkServer staleServer = cluster.getPipeline(PATH).getFirst();
+        cluster.getNetwork().holdMessages(Messages.APPEND.and(Messages.matchSource(staleServer)));
+        writeBytes(500);
+        var _ = writer.getAsyncWriter().flush();
+        cluster.runFor(Duration.ofMillis(10));
         writerClient.crashProcess();
         staleServer.crashProcess();
         assertThat(cluster.createClient().recoverLease(PATH)).isEqualTo(1000);
