@@ -26,12 +26,19 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore destroys no byte, so that backups can be restored in any order. */
 @ParameterizedClass
@@ -185,6 +192,27 @@ class RestoreTest {
         assertThat(getStatus().getStorage().getUnknownReplicaCount()).isZero();
     }
 
+    /** The replicas have missed their seal. The newer backup lists their chunk as open, or as sealed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealsReplicaWithTheBytesThatARestoreCutOff(boolean isClosed) throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        runForSeconds(1);
+        ByteString olderBackup = cluster.takeBackup();
+        int listedCount = cluster.getFile(PATH).chunkCount();
+        areSealsLost = true;
+        writeBytes((listedCount + 1) * CHUNK_BYTES);
+        flushBytes(1);
+        ByteString newerBackup = isClosed ? closeAndBackUp() : cluster.takeBackup();
+
+        restoreBackup(olderBackup);
+        assertThat(client.readFile(PATH)).hasSize(1000);
+        restoreBackup(newerBackup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
     @Test
     void returningDisksDoNotDisplaceANewAppend() throws IOException {
         LostAppend lost = appendAfterRestoreWithOfflineDisks();
@@ -232,6 +260,60 @@ class RestoreTest {
         assertThat(cluster.waitForResult(read)).isEqualTo(1000);
         assertThat(buffer.array()).isEqualTo(Arrays.copyOfRange(writtenBytes, 1000, 2000));
     }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("leasefs.restore.seedCount", 15));
+    }
+
+    /** Each backup must give at least the bytes up to the last flush in the chunks that it lists, whatever preceded it. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restoresBackupsInRandomOrder(long seed) throws IOException {
+        startRecording(seed);
+        SplittableRandom random = cluster.getScheduler().getRandom();
+        var flushPoints = new TreeSet<>(List.of(0L));
+        List<Backup> backups = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            writeBytes((int) cluster.getScheduler().drawLogUniform(1, 6 * CHUNK_BYTES));
+            if (random.nextInt(3) > 0) {
+                flushPoints.add(writer.flushBytes());
+            }
+            cluster.runFor(Duration.ofMillis(random.nextInt(1, 500)));
+            switch (random.nextInt(8)) {
+                case 0 -> drawChunkServer().restartProcess();
+                case 1 -> areSealsLost = true;
+                case 2, 3, 4 ->
+                    backups.add(new Backup(
+                            cluster.takeBackup(), cluster.getFile(PATH).chunkCount()));
+                default -> {}
+            }
+        }
+        flushPoints.add((long) writtenBytes.length);
+        backups.add(new Backup(closeAndBackUp(), Integer.MAX_VALUE));
+        FileInode file = cluster.getFile(PATH);
+
+        for (int restoreCount = 0; restoreCount < 5; restoreCount++) {
+            Backup backup = restoreCount == 4
+                    ? backups.getLast()
+                    : cluster.getScheduler().drawElement(backups);
+            restoreBackup(backup.image());
+            byte[] bytes = client.readFile(PATH);
+            assertThat((long) bytes.length)
+                    .isIn(flushPoints)
+                    .isGreaterThanOrEqualTo(flushPoints.floor(file.extents().getStartOffset(backup.chunkCount())));
+            assertThat(bytes).isEqualTo(Arrays.copyOf(writtenBytes, bytes.length));
+            switch (random.nextInt(4)) {
+                case 0 ->
+                    replaceHolders(new ChunkId(
+                            file.id(), cluster.getFile(PATH).extents().getCount() - 1));
+                case 1 -> client.appendFile(PATH).writeAndFlush(cluster.generateBytes(2 * CHUNK_BYTES));
+                case 2 -> cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+                default -> {}
+            }
+        }
+    }
+
+    private record Backup(ByteString image, int chunkCount) {}
 
     /** {@code backup} lists a file with {@code bytes}, whose replicas are on {@code disks}. */
     private record LostAppend(ByteString backup, ByteString bytes, List<SimulatedDisk> disks) {}
@@ -288,6 +370,10 @@ class RestoreTest {
 
     private ClusterStatus getStatus() throws IOException {
         return cluster.waitForResult(client.getAsyncClient().getClusterStatus());
+    }
+
+    private SimulatedChunkServer drawChunkServer() {
+        return cluster.getScheduler().drawElement(cluster.getChunkServers());
     }
 
     private void startCluster(long seed, ClusterOptions options) {
