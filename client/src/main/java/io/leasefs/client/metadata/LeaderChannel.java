@@ -95,7 +95,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
             call.fail(Failures.createClientClosed());
             return;
         }
-        if (calls.size() >= MAX_CALL_COUNT) {
+        // Each session has at most one renewal pending, and its leases depend on it.
+        if (calls.size() >= MAX_CALL_COUNT && !call.isRenewal()) {
             call.fail(createOverload(calls.size()));
             return;
         }

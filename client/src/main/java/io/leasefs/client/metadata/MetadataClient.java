@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -43,7 +44,11 @@ public final class MetadataClient {
     /** Shared with every view, like the channel. */
     private final Map<Token, SessionFuture> sessionsByToken;
 
+    /** The expired sessions whose refused edits may still move to the next session. */
+    private final Map<Token, Session> drainingSessionsByToken;
+
     private final AtomicBoolean isClosing;
+    private final AtomicLong editCount;
 
     /** Creates a client that calls {@code expiryHandler} on {@code loop} when a session's leases are gone. */
     public MetadataClient(
@@ -61,7 +66,9 @@ public final class MetadataClient {
         this.token = token;
         this.closesIdleSession = false;
         this.sessionsByToken = new LinkedHashMap<>();
+        this.drainingSessionsByToken = new LinkedHashMap<>();
         this.isClosing = new AtomicBoolean();
+        this.editCount = new AtomicLong();
     }
 
     private MetadataClient(MetadataClient parent, Token token) {
@@ -73,7 +80,9 @@ public final class MetadataClient {
         this.token = token;
         this.closesIdleSession = true;
         this.sessionsByToken = parent.sessionsByToken;
+        this.drainingSessionsByToken = parent.drainingSessionsByToken;
         this.isClosing = parent.isClosing;
+        this.editCount = parent.editCount;
     }
 
     /** Returns a view that sends {@code callerToken}. Each token has one session, which ends when it is idle. */
@@ -114,7 +123,7 @@ public final class MetadataClient {
      * a lease that the edit grants is abandoned.
      */
     public CompletableFuture<EditOutcome> applyEdit(EditRequest.Builder edit) {
-        return loop.submit(result -> applyInCurrentSession(edit, result));
+        return loop.submit(result -> applyInCurrentSession(editCount.getAndIncrement(), edit, result));
     }
 
     /**
@@ -165,21 +174,23 @@ public final class MetadataClient {
         });
     }
 
-    private void applyInCurrentSession(EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
+    private void applyInCurrentSession(
+            long editIndex, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
         if (isClosing.get()) {
             result.completeExceptionally(Failures.createClientClosed());
             return;
         }
-        getSession().addCallback((session, error) -> {
+        getSession().addCallback(editIndex, (session, error) -> {
             if (error != null) {
                 result.completeExceptionally(Failures.unwrapError(error));
             } else if (!result.isDone()) {
-                applyInSession(session, edit, result);
+                applyInSession(session, editIndex, edit, result);
             }
         });
     }
 
-    private void applyInSession(Session session, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
+    private void applyInSession(
+            Session session, long editIndex, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
         MetadataCall call = createEditCall(edit, operationTimeout.toNanos());
         if (edit.hasCreate() || edit.hasAppendPath() || edit.hasResumeUpload()) {
             // The edit may have granted a lease although its caller got no result. The session's renewals would keep
@@ -198,7 +209,7 @@ public final class MetadataClient {
                 session.addWriter();
             }
         };
-        startEdit(session, call, result, successHandler, () -> applyInCurrentSession(edit, result));
+        startEdit(session, call, result, successHandler, () -> applyInCurrentSession(editIndex, edit, result));
     }
 
     /** Runs {@code expiredHandler} if the session is gone and the edit is known not to have been applied. */
@@ -219,7 +230,7 @@ public final class MetadataClient {
                 successHandler.accept(response.getEditResult());
             } else if (!session.detectExpiry(response)) {
                 result.completeExceptionally(LeaseFsException.fromFailure(response.getFailure()));
-            } else if (call.attemptCount == 1) {
+            } else if (call.attemptCount <= 1) {
                 expiredHandler.run();
             } else {
                 result.completeExceptionally(LeaseFsException.create(
@@ -258,14 +269,25 @@ public final class MetadataClient {
                     token,
                     expiredSession -> {
                         sessionsByToken.remove(token, session);
+                        drainingSessionsByToken.put(token, expiredSession);
+                        expiredSession.drainResult.thenRun(() -> drainingSessionsByToken.remove(token));
                         expiryHandler.accept(expiredSession);
                     },
                     closesIdleSession ? this::closeSession : idleSession -> {}));
         });
+        Session drainingSession = drainingSessionsByToken.get(token);
+        if (drainingSession == null) {
+            requestSession(response);
+        } else {
+            drainingSession.drainResult.thenRun(() -> requestSession(response));
+        }
+        return session;
+    }
+
+    private void requestSession(CompletableFuture<MetadataResponse> response) {
         forwardResponse(
                 startCall(MetadataRequest.newBuilder().setOpenSession(Empty.getDefaultInstance()), operationTimeout),
                 response);
-        return session;
     }
 
     private CompletableFuture<MetadataResponse> closeSession(Session session) {

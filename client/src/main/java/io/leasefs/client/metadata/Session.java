@@ -1,7 +1,10 @@
 package io.leasefs.client.metadata;
 
+import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -9,8 +12,6 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SessionGrant;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,9 @@ public final class Session {
     private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
     private static final int MAX_QUEUED_EDIT_COUNT = 1 << 18;
 
+    /** Completes after the expiry, once every pending edit is answered or a renewal interval has passed. */
+    final CompletableFuture<Void> drainResult = new CompletableFuture<>();
+
     private final EventLoop loop;
     private final LeaderChannel channel;
     private final SessionGrant grant;
@@ -36,7 +40,9 @@ public final class Session {
     /** In ascending order. */
     private final Set<Long> pendingRequestIds = new LinkedHashSet<>();
 
-    private final Deque<MetadataCall> queuedEdits = new ArrayDeque<>();
+    /** In call order. */
+    private final Set<MetadataCall> queuedEdits = new LinkedHashSet<>();
+
     private long lastRequestId;
     private long requestIdAtLastRenewal;
     private EventLoop.Timer renewalTimer;
@@ -92,6 +98,11 @@ public final class Session {
         }
         queuedEdits.add(call);
         admitEdits();
+        if (call.timeoutNanos != MetadataCall.NO_TIMEOUT && queuedEdits.contains(call)) {
+            // The channel starts its own timeout only when it gets the edit.
+            var deadline = new Deadline(loop, call.timeoutNanos, () -> failOverdueEdit(call));
+            call.result.whenComplete((response, error) -> deadline.cancel());
+        }
     }
 
     /** Stops the renewals, and returns the request that revokes the session's leases. */
@@ -99,7 +110,7 @@ public final class Session {
         isClosed = true;
         renewalTimer.cancel();
         while (!queuedEdits.isEmpty()) {
-            queuedEdits.remove().fail(Failures.createClientClosed());
+            removeFirstQueuedEdit().fail(Failures.createClientClosed());
         }
         return MetadataRequest.newBuilder().setCloseSessionId(grant.getSessionId());
     }
@@ -115,8 +126,26 @@ public final class Session {
             isExpired = true;
             renewalTimer.cancel();
             expiryHandler.accept(this);
+            while (!queuedEdits.isEmpty()) {
+                removeFirstQueuedEdit().result.complete(response);
+            }
+            scheduleDrainResult(pendingRequestIds.isEmpty() ? 0 : getRenewalIntervalNanos(grant));
         }
         return true;
+    }
+
+    private void failOverdueEdit(MetadataCall call) {
+        queuedEdits.remove(call);
+        call.fail(LeaseFsException.create(
+                ErrorCode.TIMEOUT,
+                "no metadata leader served the request within %s; it waited behind earlier edits of this client",
+                Units.formatDuration(Duration.ofNanos(call.timeoutNanos))));
+    }
+
+    private MetadataCall removeFirstQueuedEdit() {
+        MetadataCall call = queuedEdits.iterator().next();
+        queuedEdits.remove(call);
+        return call;
     }
 
     private void admitEdits() {
@@ -125,7 +154,7 @@ public final class Session {
         }
         isAdmitting = true;
         while (!queuedEdits.isEmpty() && lastRequestId + 1 < getLowestPendingId() + Protocols.MAX_PENDING_EDITS) {
-            sendEdit(queuedEdits.remove());
+            sendEdit(removeFirstQueuedEdit());
         }
         isAdmitting = false;
     }
@@ -165,6 +194,13 @@ public final class Session {
     private void finishEdit(long requestId) {
         pendingRequestIds.remove(requestId);
         admitEdits();
+        if (isExpired && pendingRequestIds.isEmpty()) {
+            scheduleDrainResult(0);
+        }
+    }
+
+    private void scheduleDrainResult(long delayNanos) {
+        loop.schedule(delayNanos, () -> drainResult.complete(null));
     }
 
     static long getRenewalIntervalNanos(SessionGrant grant) {

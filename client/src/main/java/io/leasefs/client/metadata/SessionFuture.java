@@ -1,34 +1,36 @@
 package io.leasefs.client.metadata;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
- * A session that may still be opening. Its callbacks run in the order of their addition, so that edits keep their order.
- * The dependents of a {@link CompletableFuture} run in the reverse order. Confined to the metadata loop.
+ * A session that may still be opening. Its callbacks run in the order in which their edits were called, although an edit
+ * that an expired session has refused is added after later ones. Confined to the metadata loop.
  */
 final class SessionFuture {
     final CompletableFuture<Session> result = new CompletableFuture<>();
 
-    private final Queue<BiConsumer<Session, Throwable>> callbacks = new ArrayDeque<>();
+    private final NavigableMap<Long, BiConsumer<Session, Throwable>> callbacksByEditIndex = new TreeMap<>();
+    private boolean isRunningCallbacks;
 
     SessionFuture() {
         result.whenComplete((session, error) -> runCallbacks());
     }
 
-    void addCallback(BiConsumer<Session, Throwable> callback) {
-        callbacks.add(callback);
-        if (result.isDone() && callbacks.size() == 1) {
+    void addCallback(long editIndex, BiConsumer<Session, Throwable> callback) {
+        callbacksByEditIndex.put(editIndex, callback);
+        if (result.isDone() && !isRunningCallbacks) {
             runCallbacks();
         }
     }
 
     private void runCallbacks() {
-        while (!callbacks.isEmpty()) {
-            result.whenComplete(callbacks.element());
-            callbacks.remove();
+        isRunningCallbacks = true;
+        while (!callbacksByEditIndex.isEmpty()) {
+            result.whenComplete(callbacksByEditIndex.pollFirstEntry().getValue());
         }
+        isRunningCallbacks = false;
     }
 }

@@ -237,6 +237,49 @@ class MetadataAccessTest extends SimulatedClientFixture {
     }
 
     @Test
+    void editTimesOutWhileWindowOfRequestIdsIsFull() throws IOException {
+        AsyncClient shortTimeoutClient = cluster.createClient(
+                        config -> config.withOperationTimeout(Duration.ofSeconds(1)))
+                .getAsyncClient();
+        AsyncWriter writer = cluster.waitForResult(shortTimeoutClient.createFile(PATH));
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        // The edit that abandons the lease has no timeout, so the window cannot advance.
+        writer.abort();
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < Protocols.MAX_PENDING_EDITS; index++) {
+            shortTimeoutClient.createDirectory("/" + index, false);
+        }
+
+        CompletableFuture<Void> edit = shortTimeoutClient.createDirectory("/queued", false);
+
+        cluster.waitUntil(edit::isDone, Duration.ofMillis(1500));
+        assertFailure(edit, ErrorCode.TIMEOUT);
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+        cluster.waitForResult(shortTimeoutClient.createDirectory("/later", false));
+        assertFailure(client.getStatus("/queued"), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void editsKeepTheirOrderWhenTheyMoveToNewSession() throws IOException {
+        startRecording(writerClient, PATH);
+        MessageRule renewalHold = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasRenewSessionId));
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH));
+        cluster.getNetwork().setLatency(Duration.ofMillis(5), Duration.ofMillis(6));
+        var edits = new ArrayList<CompletableFuture<Void>>();
+
+        renewalHold.removeRule();
+        for (int depth = 1; depth <= 40; depth++) {
+            edits.add(client.createDirectory("/a".repeat(depth), false));
+            cluster.runFor(Duration.ofMillis(1));
+        }
+
+        cluster.waitUntil(() -> edits.stream().allMatch(CompletableFuture::isDone));
+        assertThat(edits).allSatisfy(edit -> assertThat(edit).isCompleted());
+    }
+
+    @Test
     void createWithUnknownOutcomeLeavesNoLease() throws IOException {
         SimulatedClient shortTimeoutClient =
                 cluster.createClient(config -> config.withOperationTimeout(Duration.ofSeconds(1)));
