@@ -400,16 +400,22 @@ public final class AsyncClient {
 
     public CompletableFuture<List<ChunkLocation>> getChunkLocations(String path, long offset, long length) {
         checkArgument(offset >= 0 && length >= 0, "offset %s or length %s is negative", offset, length);
-        CompletableFuture<AsyncReader> opened = openPrefix(path)
-                .thenCompose(reader -> reader.isLengthLowerBound() && length > reader.getLength() - offset
-                        ? reader.refreshLength().thenApply(ignored -> reader)
-                        : CompletableFuture.completedFuture(reader));
-        return opened.thenCompose(reader -> {
-            var result = new CompletableFuture<List<ChunkLocation>>();
-            long endOffset = Math.min(reader.getLength(), LongMath.saturatedAdd(offset, length));
-            collectLocations(reader, offset, endOffset, new ArrayList<>(), result);
-            return result;
-        });
+        return openPrefix(path)
+                .thenCompose(reader -> {
+                    CompletableFuture<Long> visibleLength =
+                            reader.isLengthLowerBound() && length > reader.getLength() - offset
+                                    ? reader.refreshLength()
+                                    : CompletableFuture.completedFuture(reader.getLength());
+                    return visibleLength
+                            .thenCompose(fileLength -> {
+                                var result = new CompletableFuture<List<ChunkLocation>>();
+                                long endOffset = Math.min(fileLength, LongMath.saturatedAdd(offset, length));
+                                collectLocations(reader, offset, endOffset, new ArrayList<>(), result);
+                                return result;
+                            })
+                            .whenComplete((locations, error) -> reader.close());
+                })
+                .copy();
     }
 
     /** Completes once a leader has answered. It needs no token, and cancelling it ends the retries. */

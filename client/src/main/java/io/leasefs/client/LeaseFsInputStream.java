@@ -205,6 +205,9 @@ public final class LeaseFsInputStream extends InputStream {
     /** If set, a sequential read at the end blocks until more is flushed, and returns -1 once the file is closed. */
     public void setFollowing(boolean isFollowing) {
         this.isFollowing = isFollowing;
+        if (isFollowing) {
+            reader.startFollowing();
+        }
     }
 
     /** Frees the buffers. A sequential read that is blocked in another thread fails. */

@@ -3,8 +3,10 @@ package io.leasefs.client;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -34,7 +36,7 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
                 .thenApply(MetadataResponse::getStatus)
                 .thenCompose(inode -> inode.getIsOpen()
-                        ? resolveOpenFile(path, inode.getInodeId())
+                        ? resolveOpenFile(path, inode)
                         : CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false)));
     }
 
@@ -60,11 +62,9 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return collectPages(path, "", new ArrayList<>());
     }
 
-    /** If the file is deleted meanwhile, another may have replaced it atomically, so the path is looked up again. */
-    private CompletableFuture<FileStatus> resolveOpenFile(String path, long fileId) {
-        return readerGroups
-                .get()
-                .resolveStatus(fileId, operationTimeout)
+    /** If the file leaves its path meanwhile, another may have taken it, so the path is looked up again. */
+    private CompletableFuture<FileStatus> resolveOpenFile(String path, InodeStatus loggedStatus) {
+        return resolveAtPath(path, loggedStatus, operationTimeout)
                 .thenApply(inode -> FileStatus.fromInode(path, inode, false))
                 .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
                         ? getStatus(path)
@@ -87,9 +87,7 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         if (!inode.getIsOpen()) {
             return CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false));
         }
-        return readerGroups
-                .get()
-                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
+        return resolveAtPath(path, inode, LISTING_LENGTH_TIMEOUT)
                 .handle((resolved, error) -> error == null
                         ? FileStatus.fromInode(
                                 path,
@@ -98,6 +96,19 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                                         .build(),
                                 false)
                         : FileStatus.fromInode(path, inode, true));
+    }
+
+    /** Fails with {@code NOT_FOUND} if the file has left {@code path}, which then may never have had the resolved length. */
+    private CompletableFuture<InodeStatus> resolveAtPath(String path, InodeStatus loggedStatus, Duration timeout) {
+        ReaderGroup group = readerGroups.get();
+        return group.resolveStatus(loggedStatus.getInodeId(), timeout)
+                .thenCompose(status -> status.getLength() == loggedStatus.getLength()
+                        ? CompletableFuture.completedFuture(status)
+                        : group.confirmPath(path, status.getInodeId())
+                                .thenCompose(isConfirmed -> isConfirmed
+                                        ? CompletableFuture.completedFuture(status)
+                                        : CompletableFuture.failedFuture(LeaseFsException.create(
+                                                ErrorCode.NOT_FOUND, "%s was replaced", path))));
     }
 
     private CompletableFuture<List<FileStatus>> collectPages(

@@ -42,7 +42,10 @@ public record VisibleLength(long length, Certainty certainty) {
                     chunkBound = Math.min(chunkBound, view.getDurable().getFlushPoint());
                 }
             }
-            if (!views.isEmpty() && views.get(0).getState() == ReplicaView.State.CONTINUOUS) {
+            // Another member may answer at the head's address, but only the head reports what is committed.
+            if (!views.isEmpty()
+                    && views.get(0).getState() == ReplicaView.State.CONTINUOUS
+                    && views.get(0).hasCommitted()) {
                 length = Math.max(length, views.get(0).getCommitted().getFlushPoint());
             } else {
                 upperBound = Math.max(upperBound, chunkBound);

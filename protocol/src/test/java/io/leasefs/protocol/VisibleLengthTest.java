@@ -46,6 +46,12 @@ class VisibleLengthTest {
     }
 
     @Test
+    void memberThatAnswersAtAddressOfHeadGivesOnlyBound() {
+        assertThat(computeForChunk(10, createView(State.CONTINUOUS, 50), NO_ANSWER, NO_ANSWER))
+                .isEqualTo(new VisibleLength(10, Certainty.LOWER_BOUND));
+    }
+
+    @Test
     void restartedAndAbsentMembersBoundNothing() {
         assertThat(computeForChunk(
                         10,

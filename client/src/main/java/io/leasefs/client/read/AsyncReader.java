@@ -13,6 +13,8 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ public final class AsyncReader {
 
     private final FileFollower follower;
     private final LayoutRenewer renewer;
+    private final List<CompletableFuture<?>> pendingObservations = new ArrayList<>();
     private final int replicaRotation;
     private @Nullable CompletableFuture<Extent> pendingListing;
     private volatile boolean isLengthLowerBound;
@@ -105,12 +108,22 @@ public final class AsyncReader {
         return submit(result -> follower.waitForData(offset, result));
     }
 
+    /** Prepares for {@link #waitForData}, so that the first wait needs no leader. */
+    public void startFollowing() {
+        loop.trySubmit(() -> {
+            if (!isClosed) {
+                follower.startFollowing();
+            }
+        });
+    }
+
     /**
      * Fills {@code target} from {@code offset} on, as far as the known length allows, and returns the byte count, or
      * -1 if {@code offset} is not below that length. The caller must not touch {@code target} meanwhile.
      */
     public CompletableFuture<Integer> read(long offset, ByteBuffer target) {
         checkArgument(offset >= 0, "offset %s is negative", offset);
+        checkArgument(!target.isReadOnly(), "target is read-only");
         return submit(result -> {
             if (target.hasRemaining() && offset >= getLength()) {
                 result.complete(-1);
@@ -153,6 +166,7 @@ public final class AsyncReader {
         loop.trySubmit(() -> {
             renewer.stopRenewals();
             follower.onFailure(createClosedError());
+            List.copyOf(pendingObservations).forEach(result -> result.completeExceptionally(createClosedError()));
         });
     }
 
@@ -175,6 +189,7 @@ public final class AsyncReader {
     CompletableFuture<Block> fetchBlock(long startOffset, long endOffset, ReadClass readClass) {
         return submit(result -> {
             renewer.recordRead(startOffset);
+            follower.recordRead();
             new BlockFetch(group, this, startOffset, endOffset, readClass, result).start();
         });
     }
@@ -232,6 +247,12 @@ public final class AsyncReader {
             CompletableFuture<T> result,
             Function<FileObserver.Observation, @Nullable T> extractor) {
         ListChunks.Builder request = group.createListRequest(fileId).setOffset(offset);
+        if (isClosed) {
+            result.completeExceptionally(createClosedError());
+            return;
+        }
+        pendingObservations.removeIf(CompletableFuture::isDone);
+        pendingObservations.add(result);
         FileObserver.observeUntil(group, layout, request, timeout, result, extractor);
     }
 

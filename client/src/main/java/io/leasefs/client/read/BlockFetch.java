@@ -36,6 +36,8 @@ final class BlockFetch implements ClientLoop.Operation {
     /** How often every replica must fail its checksum before the damage is taken to be on disk, not in transit. */
     private static final int MAX_CORRUPT_ROUND_COUNT = 3;
 
+    private static final long LISTING_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final ReaderGroup group;
     private final EventLoop loop;
     private final AsyncReader reader;
@@ -50,6 +52,7 @@ final class BlockFetch implements ClientLoop.Operation {
     private EventLoop.@Nullable Timer deadline;
     private String lastProblem = "no server has reported a replica";
     private int corruptRoundCount;
+    private boolean hasDeadlinePassed;
     private boolean isFinished;
 
     BlockFetch(
@@ -95,6 +98,11 @@ final class BlockFetch implements ClientLoop.Operation {
             startRound(extent);
             return;
         }
+        // The replicas may have failed only briefly, and an open reader must not depend on a leader.
+        Extent failedExtent = reader.getLayout().findFailedExtent(offset);
+        if (failedExtent != null) {
+            timer = loop.schedule(LISTING_TIMEOUT_NANOS, () -> startRound(failedExtent));
+        }
         group.getLoop()
                 .handleResult(
                         reader.listExtent(offset),
@@ -104,7 +112,11 @@ final class BlockFetch implements ClientLoop.Operation {
                                 startRound(located);
                             }
                         },
-                        this::fail);
+                        error -> {
+                            if (failedExtent == null || error.getCode() != ErrorCode.TIMEOUT) {
+                                fail(error);
+                            }
+                        });
     }
 
     private void startRound(Extent extent) {
@@ -115,7 +127,8 @@ final class BlockFetch implements ClientLoop.Operation {
     private void acceptPackets(VerifiedPackets packets, long limitOffset) {
         block.addPackets(packets, limitOffset);
         endRound();
-        if (block.getEndOffset() < endOffset) {
+        // After a failure the rest is left to a new fetch, which has a timeout of its own.
+        if (block.getEndOffset() < endOffset && deadline == null) {
             locateNextExtent();
         } else {
             completeBlock();
@@ -146,6 +159,19 @@ final class BlockFetch implements ClientLoop.Operation {
         group.getLoop().removeOperation(this);
     }
 
+    /** A round that waits for the client's own link may still complete. */
+    private void handleDeadline() {
+        if (round == null || round.queuedSources.isEmpty()) {
+            failAtDeadline();
+        } else {
+            hasDeadlinePassed = true;
+        }
+    }
+
+    private void failAtDeadline() {
+        fail(createError(corruptRoundCount > 0 ? ErrorCode.CHECKSUM_MISMATCH : ErrorCode.REPLICA_UNAVAILABLE));
+    }
+
     private LeaseFsException createError(ErrorCode code) {
         return LeaseFsException.create(
                 code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
@@ -159,6 +185,7 @@ final class BlockFetch implements ClientLoop.Operation {
         private final long offset = block.getEndOffset();
         private final long limitOffset;
         private final List<Source> sources = new ArrayList<>();
+        private final List<Source> queuedSources = new ArrayList<>();
         private int requestCount;
         private int failureCount;
         private int mismatchCount;
@@ -190,7 +217,12 @@ final class BlockFetch implements ClientLoop.Operation {
                 timer.cancel();
             }
             if (requestCount == sources.size()) {
-                relocateExtent();
+                if (queuedSources.isEmpty()) {
+                    relocateExtent();
+                } else {
+                    // A request that still waits for the client's own link says nothing about its replica.
+                    timer = loop.schedule(getHedgeDelayNanos(), this::readNextReplica);
+                }
                 return;
             }
             Source source = sources.get(requestCount++);
@@ -221,29 +253,47 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
                     .setMayRefuse(source.mayRefuse())
-                    .setGrant(reader.getLayout().getGrant())
                     .setLength((int) (limitOffset - offset));
+            queuedSources.add(source);
             group.getBalancer()
-                    .readPackets(group.getLoop(), readClass, server.getAddress(), request, new ReadListener() {
-                        @Override
-                        public void onPackets(VerifiedPackets packets) {
-                            if (!isFinished && offset == block.getEndOffset()) {
-                                long latencyNanos = loop.getNanoTime() - startNanos;
-                                group.getHedgeTimeout(readClass).recordLatency(latencyNanos);
-                                group.getSuspects().recordResponse(List.of(server));
-                                acceptPackets(packets, limitOffset);
-                            }
-                        }
+                    .readPackets(
+                            group.getLoop(),
+                            readClass,
+                            server.getAddress(),
+                            request.getLength(),
+                            () -> admitRequest(source, request),
+                            new ReadListener() {
+                                @Override
+                                public void onPackets(VerifiedPackets packets) {
+                                    if (!isFinished && offset == block.getEndOffset()) {
+                                        long latencyNanos = loop.getNanoTime() - startNanos;
+                                        group.getHedgeTimeout(readClass).recordLatency(latencyNanos);
+                                        group.getSuspects().recordResponse(List.of(server));
+                                        reader.getLayout().restoreExtent(extent);
+                                        acceptPackets(packets, limitOffset);
+                                    }
+                                }
 
-                        @Override
-                        public void onFailure(Failure failure) {
-                            if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
-                                handleRefusal(source);
-                            } else {
-                                handleFailure(source, failure);
-                            }
-                        }
-                    });
+                                @Override
+                                public void onFailure(Failure failure) {
+                                    if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
+                                        handleRefusal(source);
+                                    } else {
+                                        handleFailure(source, failure);
+                                    }
+                                }
+                            });
+        }
+
+        /** Returns null if the range is no longer needed. A cancelled fetch ends in a task of its own, after its caller returns. */
+        private ReadRequest.@Nullable Builder admitRequest(Source source, ReadRequest.Builder request) {
+            queuedSources.remove(source);
+            if (!isFinished && result.isDone()) {
+                group.getLoop().trySubmit(() -> fail(AsyncReader.createClosedError()));
+            }
+            return result.isDone() || offset != block.getEndOffset()
+                    ? null
+                    : request.setGrant(reader.getLayout().getGrant());
         }
 
         /** A server whose disk is slow is asked again after the others, and then must not refuse. */
@@ -258,6 +308,7 @@ final class BlockFetch implements ClientLoop.Operation {
         }
 
         private void handleFailure(Source source, Failure failure) {
+            queuedSources.remove(source);
             ServerEndpoint server = source.server();
             if (failure.getCode() == ErrorCode.CHECKSUM_MISMATCH) {
                 mismatchCount++;
@@ -294,15 +345,15 @@ final class BlockFetch implements ClientLoop.Operation {
                 fail(createError(ErrorCode.CHECKSUM_MISMATCH));
                 return;
             }
+            if (hasDeadlinePassed) {
+                failAtDeadline();
+                return;
+            }
             endRound();
             reader.getLayout().removeExtent(extent);
             timer = backoff.scheduleRetry(BlockFetch.this::locateNextExtent);
             if (deadline == null) {
-                deadline = new Deadline(
-                        loop,
-                        group.getOperationTimeout().toNanos(),
-                        () -> fail(createError(
-                                corruptRoundCount > 0 ? ErrorCode.CHECKSUM_MISMATCH : ErrorCode.REPLICA_UNAVAILABLE)));
+                deadline = new Deadline(loop, group.getOperationTimeout().toNanos(), BlockFetch.this::handleDeadline);
             }
         }
     }

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Completes waits for new data from the flush points that the heads push. Confined to the group's loop. */
 final class FileFollower implements FileObserver.Listener {
-    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+    /**
+     * The observer keeps running between waits, because it could not restart during an outage of the leader. It stops after
+     * this time without a wait or a read.
+     */
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
 
     /** {@code listRequestCount} counts the lists that the observer had requested when the wait began. */
     private record Waiter(long offset, long listRequestCount, CompletableFuture<Long> result) {}
@@ -22,7 +26,8 @@ final class FileFollower implements FileObserver.Listener {
     private final LongSupplier lengthPublisher;
     private final List<Waiter> waiters = new ArrayList<>();
     private @Nullable FileObserver observer;
-    private long lastWaitNanos;
+    private long lastUseNanos;
+    private boolean isIdle;
 
     /** {@code lengthPublisher} extends the reader's length to that of {@code layout}, and returns it. */
     FileFollower(ReaderGroup group, long fileId, FileLayout layout, LongSupplier lengthPublisher) {
@@ -32,20 +37,30 @@ final class FileFollower implements FileObserver.Listener {
         this.layout = layout;
     }
 
+    /** Watches an open file before the first wait, which a reader that lags behind the writer may reach much later. */
+    void startFollowing() {
+        lastUseNanos = group.getLoop().getEventLoop().getNanoTime();
+        if (layout.isFileOpen()) {
+            startObserver();
+        }
+    }
+
+    void recordRead() {
+        if (observer != null || isIdle) {
+            startFollowing();
+        }
+    }
+
     void waitForData(long offset, CompletableFuture<Long> result) {
-        // The observer keeps running between waits. A reader that lags behind the writer rarely waits, and a stopped
-        // observer could not restart during an outage of the leader.
-        lastWaitNanos = group.getLoop().getEventLoop().getNanoTime();
         if (layout.getLength() > offset) {
+            startFollowing();
             result.complete(lengthPublisher.getAsLong());
             return;
         }
+        lastUseNanos = group.getLoop().getEventLoop().getNanoTime();
         waiters.removeIf(waiter -> waiter.result.isDone());
         waiters.add(new Waiter(offset, getListRequestCount(), result));
-        if (observer == null) {
-            observer = new FileObserver(group, layout, group.createListRequest(fileId), this);
-            observer.startFollowing();
-        }
+        startObserver();
     }
 
     @Override
@@ -53,7 +68,7 @@ final class FileFollower implements FileObserver.Listener {
         boolean isFileOpen = observation.status().getIsOpen();
         long nowNanos = group.getLoop().getEventLoop().getNanoTime();
         if (!waiters.isEmpty()) {
-            lastWaitNanos = nowNanos;
+            lastUseNanos = nowNanos;
         }
         long listRequestCount = getListRequestCount();
         for (Waiter waiter : List.copyOf(waiters)) {
@@ -66,8 +81,9 @@ final class FileFollower implements FileObserver.Listener {
                 waiter.result.complete(lengthPublisher.getAsLong());
             }
         }
-        if (waiters.isEmpty() && (!isFileOpen || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS)) {
+        if (waiters.isEmpty() && (!isFileOpen || nowNanos - lastUseNanos > IDLE_TIMEOUT_NANOS)) {
             stopObserver();
+            isIdle = isFileOpen;
         }
     }
 
@@ -89,6 +105,14 @@ final class FileFollower implements FileObserver.Listener {
 
     private long getListRequestCount() {
         return observer == null ? 0 : observer.getListRequestCount();
+    }
+
+    private void startObserver() {
+        isIdle = false;
+        if (observer == null) {
+            observer = new FileObserver(group, layout, group.createListRequest(fileId), this);
+            observer.startFollowing();
+        }
     }
 
     private void stopObserver() {

@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.SealedChunk;
@@ -21,8 +22,13 @@ final class FileLayout {
 
     private final TreeMap<Long, Extent> sealedExtents = new TreeMap<>();
     private final TreeMap<Integer, Extent> openExtents = new TreeMap<>();
+
+    /** Extents whose replicas all failed. They are tried again only while the leader does not answer. */
+    private final TreeMap<Long, Extent> failedExtents = new TreeMap<>();
+
     private AccessGrant grant = AccessGrant.getDefaultInstance();
     private final AtomicLong length = new AtomicLong();
+    private volatile long firstLoggedLength = -1;
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
 
@@ -40,6 +46,11 @@ final class FileLayout {
         length.accumulateAndGet(provenLength, Math::max);
     }
 
+    /** Returns whether the length is still the logged one of the first chunk list. */
+    boolean hasFirstLength() {
+        return getLength() == firstLoggedLength;
+    }
+
     boolean isFileOpen() {
         return isFileOpen;
     }
@@ -50,6 +61,9 @@ final class FileLayout {
 
     /** Adds what an observation shows, up to {@code provenLength}. */
     void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
+        if (firstLoggedLength < 0) {
+            firstLoggedLength = list.getStatus().getLength();
+        }
         addSealedChunks(list, provenLength);
         openExtents
                 .keySet()
@@ -110,5 +124,35 @@ final class FileLayout {
     void removeExtent(Extent extent) {
         sealedExtents.remove(extent.startOffset(), extent);
         openExtents.remove(extent.chunkIndex(), extent);
+        if (failedExtents.size() >= ReaderGroup.CHUNK_PAGE_SIZE) {
+            failedExtents.clear();
+        }
+        failedExtents.put(extent.startOffset(), extent);
+    }
+
+    @Nullable
+    Extent findFailedExtent(long offset) {
+        Map.Entry<Long, Extent> entry = failedExtents.floorEntry(offset);
+        return entry != null && entry.getValue().containsOffset(offset) ? entry.getValue() : null;
+    }
+
+    /** Reverts {@link #removeExtent} for an extent that was readable after all, unless a later list has replaced it. */
+    void restoreExtent(Extent extent) {
+        if (!failedExtents.remove(extent.startOffset(), extent)) {
+            return;
+        }
+        if (extent.pipelineId() == PipelineIds.MATCH_BY_VERSION) {
+            sealedExtents.putIfAbsent(extent.startOffset(), extent);
+        } else {
+            openExtents.putIfAbsent(extent.chunkIndex(), extent);
+        }
+    }
+
+    /** Returns where the first extent of an open chunk starts, or {@link Long#MAX_VALUE}. */
+    long getFirstOpenOffset() {
+        return openExtents.values().stream()
+                .mapToLong(Extent::startOffset)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 }

@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operation {
     private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long REQUERY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A follower without a leader fails only after it has had no receiving head for this long. */
+    private static final long MAX_DISCONNECTED_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long PROOF_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** @param elapsedNanos the time since the first chunk list arrived */
@@ -73,6 +78,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     private EventLoop.@Nullable Timer deadline;
     private long listRequestCount;
     private long firstListNanos;
+    private long reconnectDeadlineNanos;
     private boolean hasDeadlinePassed;
     private boolean isFollowing;
     private boolean isListUrgent;
@@ -100,7 +106,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
 
             @Override
             public void onObservation(Observation observation) {
-                T value = extractor.apply(observation);
+                T value = result.isDone() ? null : extractor.apply(observation);
                 if (value != null || result.isDone()) {
                     requireNonNull(observer).stop();
                     result.complete(value);
@@ -115,11 +121,17 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         var observer = new FileObserver(group, layout, request, listener);
         listener.observer = observer;
         observer.startWithTimeout(timeout);
+        result.whenComplete((value, error) -> {
+            if (error != null) {
+                group.getLoop().trySubmit(observer::stop);
+            }
+        });
     }
 
     /** Starts to follow the end of the file, without a timeout. */
     void startFollowing() {
         isFollowing = true;
+        reconnectDeadlineNanos = loop.getNanoTime();
         group.getLoop().addOperation(this);
         listChunks();
     }
@@ -183,12 +195,14 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     }
 
     private void listChunks() {
-        listTimer = null;
+        cancelListTimer();
         isListUrgent = false;
         listRequestCount++;
         long knownLength = layout.getLength();
         if (isFollowing) {
-            request.setOffset(Math.max(0, knownLength - 1));
+            // A reader that lags still needs the chunks that were sealed since the last list.
+            request.setOffset(Math.max(0, Math.min(knownLength - 1, layout.getFirstOpenOffset())));
+            scheduleRequery();
         }
         listCall = group.getMetadata().callLeader(MetadataRequest.newBuilder().setListChunks(request));
         group.getLoop()
@@ -198,9 +212,23 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
                         this::handleListFailure);
     }
 
+    /** Reopens broken watches while a list is late, which a new list would otherwise do. */
+    private void scheduleRequery() {
+        listTimer = loop.schedule(REQUERY_INTERVAL_NANOS, () -> {
+            if (countReceivingChunks() > 0) {
+                reconnectDeadlineNanos = loop.getNanoTime() + MAX_DISCONNECTED_NANOS;
+            }
+            watches.values().forEach(OpenChunkWatch::startQueries);
+            scheduleRequery();
+        });
+    }
+
     private void handleListFailure(LeaseFsException cause) {
         listCall = null;
-        if (!isStopped && isFollowing && cause.getCode() == ErrorCode.TIMEOUT && countReceivingChunks() > 0) {
+        if (!isStopped
+                && isFollowing
+                && cause.getCode() == ErrorCode.TIMEOUT
+                && loop.getNanoTime() - reconnectDeadlineNanos < 0) {
             listChunks();
         } else {
             fail(cause);
@@ -212,6 +240,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         if (isStopped) {
             return;
         }
+        cancelListTimer();
         if (!list.hasStatus()) {
             firstListNanos = loop.getNanoTime();
         }
@@ -224,7 +253,7 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         for (OpenChunk chunk : list.getOpenChunksList()) {
             OpenChunkWatch watch = previousWatches.remove(chunk.getChunkIndex());
             if (watch == null) {
-                watch = new OpenChunkWatch(group, fileId, list.getGrant(), chunk, this);
+                watch = new OpenChunkWatch(group, fileId, () -> list.getGrant(), chunk, this);
                 backoff.reset();
             }
             watches.put(chunk.getChunkIndex(), watch);

@@ -30,6 +30,7 @@ final class LayoutRenewer {
     private @Nullable CompletableFuture<MetadataResponse> call;
     private long readOffset;
     private int idlePeriodCount;
+    private int skippedPeriodCount;
     private boolean isStopped;
 
     LayoutRenewer(ReaderGroup group, long fileId, FileLayout layout) {
@@ -62,7 +63,8 @@ final class LayoutRenewer {
         timer = group.getLoop().getEventLoop().schedule(PERIOD_NANOS, () -> {
             timer = null;
             if (++idlePeriodCount <= MAX_IDLE_PERIOD_COUNT) {
-                if (grant.equals(layout.getGrant()) && (call == null || call.isDone())) {
+                // A follower's lists renew the grant too, but start at the end of the file.
+                if ((grant.equals(layout.getGrant()) || ++skippedPeriodCount > 1) && (call == null || call.isDone())) {
                     renewLayout();
                 }
                 schedulePeriod();
@@ -71,6 +73,7 @@ final class LayoutRenewer {
     }
 
     private void renewLayout() {
+        skippedPeriodCount = 0;
         long knownLength = layout.getLength();
         call = group.getMetadata()
                 .callLeader(MetadataRequest.newBuilder()

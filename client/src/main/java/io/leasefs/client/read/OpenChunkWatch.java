@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the head of one open chunk, and the other members too if the head is late or cannot answer. */
@@ -23,6 +24,7 @@ final class OpenChunkWatch {
     }
 
     private final ReaderGroup group;
+    private final Supplier<AccessGrant> grants;
     private final OpenChunk chunk;
     private final QueryReplica query;
     private final Listener listener;
@@ -30,8 +32,9 @@ final class OpenChunkWatch {
     private final @Nullable QueryStream[] streams;
     private EventLoop.@Nullable Timer hedgeTimer;
 
-    OpenChunkWatch(ReaderGroup group, long fileId, AccessGrant grant, OpenChunk chunk, Listener listener) {
+    OpenChunkWatch(ReaderGroup group, long fileId, Supplier<AccessGrant> grants, OpenChunk chunk, Listener listener) {
         this.group = group;
+        this.grants = grants;
         this.chunk = chunk;
         this.listener = listener;
         this.query = QueryReplica.newBuilder()
@@ -39,7 +42,6 @@ final class OpenChunkWatch {
                 .setChunkIndex(chunk.getChunkIndex())
                 .setPipelineId(chunk.getPipelineId())
                 .setWatch(true)
-                .setGrant(grant)
                 .build();
         this.views = new ArrayList<>(Collections.nCopies(chunk.getMembersCount(), ReplicaView.getDefaultInstance()));
         this.streams = new QueryStream[chunk.getMembersCount()];
@@ -52,7 +54,9 @@ final class OpenChunkWatch {
 
     /** Returns whether the head is connected and will push the flush points that this chunk commits. */
     boolean isReceiving() {
-        return streams[0] != null && views.get(0).getIsReceiving();
+        return streams[0] != null
+                && views.get(0).getIsReceiving()
+                && views.get(0).hasCommitted();
     }
 
     String describeChunk() {
@@ -132,23 +136,25 @@ final class OpenChunkWatch {
         }
         streams[memberIndex] = group.getLoop()
                 .getPipelinePool()
-                .openQueryStream(member, query, new QueryStream.Listener() {
-                    @Override
-                    public void onView(ReplicaView view) {
-                        boolean hasStopped = views.set(memberIndex, view).getIsReceiving() && !view.getIsReceiving();
-                        if (view.getState() != ReplicaView.State.CONTINUOUS) {
-                            handleStreamEnd(memberIndex);
-                        } else if (memberIndex == 0) {
-                            cancelHedge();
-                        }
-                        listener.onViewChanged(hasStopped);
-                    }
+                .openQueryStream(
+                        member, query.toBuilder().setGrant(grants.get()).build(), new QueryStream.Listener() {
+                            @Override
+                            public void onView(ReplicaView view) {
+                                boolean hasStopped =
+                                        views.set(memberIndex, view).getIsReceiving() && !view.getIsReceiving();
+                                if (view.getState() != ReplicaView.State.CONTINUOUS) {
+                                    handleStreamEnd(memberIndex);
+                                } else if (memberIndex == 0) {
+                                    cancelHedge();
+                                }
+                                listener.onViewChanged(hasStopped);
+                            }
 
-                    @Override
-                    public void onFailure(Failure failure) {
-                        handleStreamEnd(memberIndex);
-                    }
-                });
+                            @Override
+                            public void onFailure(Failure failure) {
+                                handleStreamEnd(memberIndex);
+                            }
+                        });
     }
 
     private void handleStreamEnd(int memberIndex) {

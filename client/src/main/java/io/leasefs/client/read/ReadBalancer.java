@@ -6,6 +6,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.read.ReadListener;
 import io.leasefs.protocol.read.VerifiedPackets;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReadRequest;
 import java.util.Collections;
@@ -13,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves reads from a loop with a backlog to an idler one, so that several threads receive and verify the read-ahead of
@@ -24,21 +27,36 @@ public final class ReadBalancer {
 
     private final ImmutableMap<ClientLoop, AtomicLong> pendingBytesByLoop;
 
+    /** Read-ahead has its own limit, so that it does not delay a caller that waits. */
+    private final ImmutableMap<ReadClass, ReadLimiter<PendingRead>> limitersByClass;
+
     public ReadBalancer(List<ClientLoop> loops) {
         pendingBytesByLoop = Maps.toMap(loops, loop -> new AtomicLong());
+        limitersByClass = Maps.toMap(
+                List.of(ReadClass.values()),
+                readClass -> new ReadLimiter<>(loops.get(0).getEventLoop()::getNanoTime));
     }
 
-    /** Must be called on {@code callerLoop}, where {@code listener} then runs unless the client closes first. */
+    /**
+     * Must be called on {@code callerLoop}, where the callbacks then run unless the client closes first.
+     *
+     * @param requestSupplier returns the request when the {@link ReadLimiter} admits it, or null if it is no longer needed
+     */
     void readPackets(
             ClientLoop callerLoop,
             ReadClass readClass,
             String address,
-            ReadRequest.Builder request,
+            int byteCount,
+            Supplier<ReadRequest.@Nullable Builder> requestSupplier,
             ReadListener listener) {
-        ClientLoop readLoop = selectLoop(callerLoop);
-        var pendingRead = new PendingRead(callerLoop, readLoop, request.getLength(), listener);
-        runOnLoop(
-                callerLoop, readLoop, () -> readLoop.getReadPool(readClass).readPackets(address, request, pendingRead));
+        var read = new PendingRead(callerLoop, readClass, address, byteCount, requestSupplier, listener);
+        for (PendingRead admittedRead : read.limiter.addRead(read)) {
+            if (admittedRead.equals(read)) {
+                read.sendRequest();
+            } else {
+                admittedRead.callerLoop.trySubmit(admittedRead::sendRequest);
+            }
+        }
     }
 
     private ClientLoop selectLoop(ClientLoop callerLoop) {
@@ -67,23 +85,47 @@ public final class ReadBalancer {
         return true;
     }
 
-    private final class PendingRead implements ReadListener {
+    private final class PendingRead implements ReadListener, ReadLimiter.Read {
         private final ClientLoop callerLoop;
-        private final ClientLoop readLoop;
+        private final ReadClass readClass;
+        private final ReadLimiter<PendingRead> limiter;
+        private final String address;
         private final int byteCount;
+        private final Supplier<ReadRequest.@Nullable Builder> requestSupplier;
         private final ReadListener listener;
+        private ClientLoop readLoop;
 
-        PendingRead(ClientLoop callerLoop, ClientLoop readLoop, int byteCount, ReadListener listener) {
+        PendingRead(
+                ClientLoop callerLoop,
+                ReadClass readClass,
+                String address,
+                int byteCount,
+                Supplier<ReadRequest.@Nullable Builder> requestSupplier,
+                ReadListener listener) {
             this.callerLoop = callerLoop;
-            this.readLoop = readLoop;
+            this.readLoop = callerLoop;
+            this.readClass = readClass;
+            this.limiter = Objects.requireNonNull(limitersByClass.get(readClass));
+            this.address = address;
             this.byteCount = byteCount;
+            this.requestSupplier = requestSupplier;
             this.listener = listener;
-            getPendingBytes(readLoop).addAndGet(byteCount);
+        }
+
+        @Override
+        public String getAddress() {
+            return address;
+        }
+
+        @Override
+        public int getByteCount() {
+            return byteCount;
         }
 
         @Override
         public void onPackets(VerifiedPackets packets) {
             getPendingBytes(readLoop).addAndGet(-byteCount);
+            releaseLimit(packets.buffer().readableBytes());
             packets.buffer().retain();
             boolean isAccepted = runOnLoop(readLoop, callerLoop, () -> {
                 listener.onPackets(packets);
@@ -97,7 +139,29 @@ public final class ReadBalancer {
         @Override
         public void onFailure(Failure failure) {
             getPendingBytes(readLoop).addAndGet(-byteCount);
+            // Otherwise each group of queued reads would wait for a timeout of its own.
+            if (failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.UNAVAILABLE) {
+                limiter.removeQueuedReads(this)
+                        .forEach(read -> read.callerLoop.trySubmit(() -> read.listener.onFailure(failure)));
+            }
+            releaseLimit(0);
             runOnLoop(readLoop, callerLoop, () -> listener.onFailure(failure));
+        }
+
+        private void sendRequest() {
+            ReadRequest.Builder request = requestSupplier.get();
+            if (request == null) {
+                releaseLimit(0);
+                return;
+            }
+            readLoop = selectLoop(callerLoop);
+            getPendingBytes(readLoop).addAndGet(byteCount);
+            runOnLoop(
+                    callerLoop, readLoop, () -> readLoop.getReadPool(readClass).readPackets(address, request, this));
+        }
+
+        private void releaseLimit(long receivedBytes) {
+            limiter.finishRead(this, receivedBytes).forEach(read -> read.callerLoop.trySubmit(read::sendRequest));
         }
     }
 }

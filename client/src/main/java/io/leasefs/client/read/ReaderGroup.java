@@ -3,6 +3,7 @@ package io.leasefs.client.read;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.AdaptiveTimeout;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.client.runtime.SuspectList;
@@ -10,6 +11,7 @@ import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
+import io.leasefs.protocol.wire.MetadataRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -86,21 +88,20 @@ public final class ReaderGroup {
      * @param acceptsLowerBound whether the reader may know only a lower bound, if the chunk servers prove no more promptly
      */
     public CompletableFuture<AsyncReader> openReader(String path, boolean acceptsLowerBound) {
-        ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
-        CompletableFuture<AsyncReader> attempt = startReader(request, acceptsLowerBound);
-        // The first chunk list determines the file id. If that file is then deleted, another may have replaced it
-        // atomically.
-        CompletableFuture<AsyncReader> reader =
-                attempt.exceptionallyCompose(error -> error instanceof NotFoundException && request.hasFileId()
-                        ? openReader(path, acceptsLowerBound)
-                        : CompletableFuture.failedFuture(error));
-        reader.whenComplete((ignored, error) -> attempt.cancel(false));
-        return reader;
+        var result = new CompletableFuture<AsyncReader>();
+        attemptOpen(path, acceptsLowerBound, result);
+        return result;
+    }
+
+    /** Returns whether {@code path} names the inode with {@code inodeId} now. Any thread may call it. */
+    public CompletableFuture<Boolean> confirmPath(String path, long inodeId) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
+                .thenApply(response -> response.getStatus().getInodeId() == inodeId);
     }
 
     /** Returns a reader of the file with {@code fileId}, which may know only a lower bound. Any thread may call it. */
     public CompletableFuture<AsyncReader> openReader(long fileId) {
-        return startReader(createListRequest(fileId), true);
+        return startReader(createListRequest(fileId), new FileLayout(), true);
     }
 
     /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
@@ -122,9 +123,38 @@ public final class ReaderGroup {
     /** The status of a file, whose length is a flush point that is certainly visible. */
     public record ProvenStatus(InodeStatus inode, boolean isLengthLowerBound) {}
 
-    private CompletableFuture<AsyncReader> startReader(ListChunks.Builder request, boolean acceptsLowerBound) {
+    /**
+     * The first chunk list determines the file id. The length of an open file is determined later, when the file may have
+     * been renamed, or deleted by an atomic replacement.
+     */
+    private void attemptOpen(String path, boolean acceptsLowerBound, CompletableFuture<AsyncReader> result) {
+        ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
+        var layout = new FileLayout();
+        CompletableFuture<AsyncReader> attempt = startReader(request, layout, acceptsLowerBound);
+        result.whenComplete((reader, error) -> attempt.cancel(false));
+        attempt.thenCompose(reader -> layout.hasFirstLength()
+                        ? CompletableFuture.completedFuture(true)
+                        : confirmPath(path, reader.getFileId()))
+                .whenComplete((isConfirmed, error) -> {
+                    AsyncReader reader = attempt.isCompletedExceptionally() ? null : attempt.join();
+                    if (error == null && isConfirmed && result.complete(reader)) {
+                        return;
+                    }
+                    if (reader != null) {
+                        reader.close();
+                    }
+                    if (error != null
+                            && !(Failures.unwrapError(error) instanceof NotFoundException && request.hasFileId())) {
+                        result.completeExceptionally(Failures.unwrapError(error));
+                    } else if (!result.isDone()) {
+                        attemptOpen(path, acceptsLowerBound, result);
+                    }
+                });
+    }
+
+    private CompletableFuture<AsyncReader> startReader(
+            ListChunks.Builder request, FileLayout layout, boolean acceptsLowerBound) {
         return loop.submit(result -> {
-            var layout = new FileLayout();
             FileObserver.observeUntil(
                     this,
                     layout,

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
+import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.testkit.MessageRule;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,40 @@ class ReplacedFileTest {
 
         assertThat(cluster.waitForResult(status).length()).isEqualTo(20);
         assertThat(cluster.waitForResult(reader).getLength()).isEqualTo(20);
+    }
+
+    @Test
+    void pathNeverShowsLengthThatItsFileReachedAfterRename() throws IOException {
+        BlockingWriter writer = writerClient.createFile(PATH);
+        writer.writeAndFlush(cluster.generateBytes(10));
+        MessageRule heldQueries =
+                cluster.getNetwork().holdMessages(matchMessage(PipelineRequest.class, PipelineRequest::hasQuery));
+        CompletableFuture<FileStatus> status = readerClient.getAsyncClient().getStatus(PATH);
+        CompletableFuture<AsyncReader> reader = readerClient.getAsyncClient().openFile(PATH);
+        CompletableFuture<List<FileStatus>> listing =
+                readerClient.getAsyncClient().listDirectory("/");
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.waitForResult(writerClient.getAsyncClient().renamePath(PATH, "/renamed", false));
+        writerClient.writeFile(PATH, cluster.generateBytes(7));
+        writer.writeAndFlush(cluster.generateBytes(50));
+        heldQueries.removeRule();
+
+        assertThat(cluster.waitForResult(status).length()).isEqualTo(7);
+        assertThat(cluster.waitForResult(reader).getLength()).isEqualTo(7);
+        assertThat(cluster.waitForResult(listing).getFirst().length()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void locatingLaterChunksDoesNotExtendReader() throws IOException {
+        int length = 300 * SimulatedClientFixture.CHUNK_BYTES;
+        writerClient.writeFile(PATH, cluster.generateBytes(length));
+        AsyncReader reader = cluster.waitForResult(readerClient.getAsyncClient().openFile(PATH));
+        writerClient.appendFile(PATH).writeAndFlush(cluster.generateBytes(5));
+
+        assertThat(cluster.waitForResult(reader.read(length - 1, ByteBuffer.allocate(100))))
+                .isEqualTo(1);
+        assertThat(reader.getLength()).isEqualTo(length);
+        assertThat(cluster.waitForResult(reader.refreshLength())).isEqualTo(length + 5);
     }
 
     @Test

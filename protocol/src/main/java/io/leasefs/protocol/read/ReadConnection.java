@@ -17,7 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Matches read responses to requests. */
+/**
+ * Matches read responses to requests. On a slow link a response waits behind the earlier ones, so a read's timeout starts only
+ * when the input stops or overtakes it.
+ */
 final class ReadConnection implements ConnectionListener<ReadResponse> {
     private static final long TICK_NANOS = Duration.ofMillis(500).toNanos();
     private static final long MAX_UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
@@ -35,6 +38,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     private long lastSendNanos;
     private long lastReceiveNanos;
     private long lastRequestId;
+    private long highestAnsweredId;
+    private long inputCounter;
+
+    /** The last time at which input arrived that had not overtaken the oldest pending read. */
+    private long lastProgressNanos;
 
     ReadConnection(EventLoop loop, Network network, String address, Duration timeout, Runnable closeHandler) {
         this.loop = loop;
@@ -64,6 +72,10 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     @Override
     public void onMessage(ReadResponse response, ByteBuf payload) {
         lastReceiveNanos = clock.getNanos();
+        if (response.getRequestId() == getOldestRequestId()) {
+            lastProgressNanos = lastReceiveNanos;
+        }
+        highestAnsweredId = Math.max(highestAnsweredId, response.getRequestId());
         PendingRead read = pendingReads.remove(response.getRequestId());
         if (read == null) {
             return;
@@ -104,9 +116,16 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
             return;
         }
         timer = loop.schedule(TICK_NANOS, this::handleTick);
+        if (inputCounter != connection.getInputCounter()) {
+            inputCounter = connection.getInputCounter();
+            lastReceiveNanos = nowNanos;
+            if (highestAnsweredId < getOldestRequestId()) {
+                lastProgressNanos = nowNanos;
+            }
+        }
         while (!pendingReads.isEmpty()) {
             PendingRead oldestRead = pendingReads.values().iterator().next();
-            if (!hasTimedOut(oldestRead.sendNanos)) {
+            if (!hasTimedOut(oldestRead.sendNanos) || !hasTimedOut(lastProgressNanos)) {
                 return;
             }
             Failure failure = LeaseFsException.createFailure(
@@ -118,6 +137,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
             pendingReads.remove(oldestRead.request.getRequestId());
             oldestRead.listener.onFailure(failure);
         }
+    }
+
+    /** Returns 0 if no read is pending. */
+    private long getOldestRequestId() {
+        return pendingReads.isEmpty() ? 0 : pendingReads.keySet().iterator().next();
     }
 
     private boolean hasTimedOut(long startNanos) {

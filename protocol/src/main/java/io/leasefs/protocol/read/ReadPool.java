@@ -18,7 +18,7 @@ public final class ReadPool {
     private final Duration timeout;
     private final Map<String, ReadConnection> connections = new LinkedHashMap<>();
 
-    /** Creates a pool whose reads fail with {@code TIMEOUT} if they have no response after {@code timeout}. */
+    /** Creates a pool whose reads fail with {@code TIMEOUT} if their response makes no progress for {@code timeout}. */
     public ReadPool(EventLoop loop, Network network, Duration timeout) {
         this.loop = loop;
         this.network = network;

@@ -56,6 +56,11 @@ public interface Connection<M> {
         return false;
     }
 
+    /** Returns a counter that changes whenever input arrives, also a part of a message, or 0 if the transport has none. */
+    default long getInputCounter() {
+        return 0;
+    }
+
     /** Closes the connection. Queued messages may be lost, and the local listener gets no further calls. */
     void close();
 }

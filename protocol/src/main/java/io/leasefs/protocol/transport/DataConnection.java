@@ -55,6 +55,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     private @Nullable Runnable authenticationHandler;
 
     private int unauthenticatedFrameCount;
+    private long inputCounter;
 
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
@@ -100,6 +101,11 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     @Override
     public ByteBuf copyPayload(ByteBuf payload) throws IOException {
         return MappedRange.copyPayload(payload);
+    }
+
+    @Override
+    public long getInputCounter() {
+        return inputCounter;
     }
 
     @Override
@@ -282,6 +288,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object buffer) {
+            inputCounter++;
             receiveBuffer.receiveBytes((ByteBuf) buffer, frameDecoder);
         }
 
