@@ -49,6 +49,9 @@ class MountCommandTest {
     static void unmountCluster() throws Exception {
         try (TestCluster _ = cluster) {
             runProgram("fusermount3", "-u", "-z", mount.toString());
+            // A mount namespace that another process has created meanwhile keeps a copy until the mount point is
+            // removed.
+            Files.delete(mount);
             mountCommand.waitForExit().assertSuccess();
         }
     }

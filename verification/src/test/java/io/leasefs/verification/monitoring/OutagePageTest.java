@@ -105,6 +105,37 @@ final class OutagePageTest {
         waitForAlert("gateway_down", "critical", gateway.getAddress());
     }
 
+    @Test
+    void numberedCamerasNeitherHideNorFenceEachOther() throws Exception {
+        nodes.start();
+        browser.openPage(cluster, nodes.waitForLeader());
+        RunningCommand crashed = startCamera("/lot/camera-1.ts");
+        RunningCommand replaced = startCamera("/lot/camera-2.ts");
+        RunningCommand healthy = startCamera("/lot/camera-3.ts");
+
+        crashed.sendSignal("KILL");
+        browser.waitForText("#recordings tr", "/lot/camera-1.ts\\s+ended abnormally");
+        commands.runWithInput(new byte[1000], "record", "/lot/camera-2.ts", "--take-over")
+                .assertSuccess();
+        replaced.closeInput();
+        assertThat(replaced.waitForExit().exitCode()).isOne();
+        waitForAlert("feed_ended_abnormally", "warning", "/lot/camera-1.ts");
+
+        commands.runCommand("admin", "dismiss-feeds", "/lot/camera-1.ts").assertSuccess();
+        healthy.writeInput(new byte[1000]);
+        healthy.waitForAcknowledgement(2000);
+        healthy.sendSignal("KILL");
+        browser.waitForText("#recordings tr", "/lot/camera-3.ts\\s+ended abnormally");
+        assertThat(browser.getTexts("#recordings tr")).noneMatch(row -> row.contains("/lot/camera-1.ts"));
+    }
+
+    private RunningCommand startCamera(String path) throws Exception {
+        RunningCommand recorder = commands.startCommand("record", path);
+        recorder.writeInput(new byte[1000]);
+        recorder.waitForAcknowledgement(1000);
+        return recorder;
+    }
+
     private void stopFeeds() throws Exception {
         commands.startCommand("record", "/silent.ts");
         RunningCommand crashed = commands.startCommand("record", "/crashed/007.ts");
