@@ -4,6 +4,7 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,21 @@ class PipelinedUploadTest extends EmbeddedGatewayTestCase {
         });
 
         assertThat(gateway.readFile("/ordered.m3u8")).asString(UTF_8).isEqualTo("v2");
+    }
+
+    @Test
+    @ExpectedFailure("a proxy that reorders two connections lets the earlier manifest stay")
+    void keepsFinalManifestIfAProxyReordersTheConnections() throws Exception {
+        String livePlaylist = "#EXTM3U\n#EXTINF:2,\n0.ts\n";
+        String finalPlaylist = livePlaylist + "#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n";
+        try (RawConnection second = gateway.openConnection();
+                RawConnection first = gateway.openConnection()) {
+            second.writeText(formatUpload("/proxied.m3u8", "Transfer-Encoding: chunked\r\n", finalPlaylist));
+            assertThat(second.readStatus()).isEqualTo(201);
+            first.writeText(formatUpload("/proxied.m3u8", "Transfer-Encoding: chunked\r\n", livePlaylist));
+            assertThat(first.readStatus()).isEqualTo(201);
+        }
+        assertThat(gateway.readFile("/proxied.m3u8")).asString(UTF_8).isEqualTo(finalPlaylist);
     }
 
     @Test

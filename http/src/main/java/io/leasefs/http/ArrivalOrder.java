@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.io.SelectorManager;
@@ -22,6 +23,12 @@ import org.eclipse.jetty.io.SelectorManager;
 public final class ArrivalOrder implements SelectorManager.AcceptListener {
     /** A connection that has sent no request for this long was opened in advance, and nothing waits for it. */
     private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The timeout is counted in ticks, so that a pause of this process takes only one of them. */
+    private static final int TICK_COUNT = 20;
+
+    private static final Executor NEXT_TICK = CompletableFuture.delayedExecutor(
+            FIRST_REQUEST_TIMEOUT.toMillis() / TICK_COUNT, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final AtomicLong lastSequenceNumber = new AtomicLong();
     private final Map<SelectableChannel, Arrival> unconfirmedArrivals = new ConcurrentHashMap<>();
@@ -45,6 +52,14 @@ public final class ArrivalOrder implements SelectorManager.AcceptListener {
             confirmation.complete(true);
         }
 
+        private void confirmAfterTicks(int tickCount) {
+            if (tickCount == 0) {
+                confirmArrival();
+            } else if (!confirmation.isDone()) {
+                NEXT_TICK.execute(() -> confirmAfterTicks(tickCount - 1));
+            }
+        }
+
         /** Waits until the earlier requests of the same host are confirmed. */
         public void waitForEarlierArrivals() {
             for (Arrival other : List.copyOf(unconfirmedArrivals.values())) {
@@ -61,9 +76,8 @@ public final class ArrivalOrder implements SelectorManager.AcceptListener {
     public void onAccepting(SelectableChannel channel) {
         var arrival = new Arrival(channel);
         unconfirmedArrivals.put(channel, arrival);
-        arrival.confirmation
-                .completeOnTimeout(true, FIRST_REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .thenRun(() -> unconfirmedArrivals.remove(channel));
+        arrival.confirmation.thenRun(() -> unconfirmedArrivals.remove(channel));
+        arrival.confirmAfterTicks(TICK_COUNT);
     }
 
     @Override

@@ -25,7 +25,8 @@ import picocli.CommandLine.Parameters;
         name = "get",
         description = "Copy a file or tree out of LeaseFS. A failed copy leaves the local file as it was.")
 public final class GetCommand extends ClientCommand {
-    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/std(out|err)|(/dev|/proc/\\w+)/fd/\\d+");
+    private static final Pattern STDOUT_PATH = Pattern.compile("/dev/stdout|(/dev|/proc/self)/fd/1");
+    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/stderr|(/dev|/proc/\\w+)/fd/\\d+");
 
     @Parameters(index = "0", paramLabel = "PATH", description = "The file. An open one ends at its last flush.")
     FilePath path;
@@ -105,7 +106,10 @@ public final class GetCommand extends ClientCommand {
     }
 
     private void writeFile(LeaseFsInputStream input, Path localFile) throws IOException {
-        if (!Files.exists(localFile)) {
+        if (STDOUT_PATH.matcher(localFile.toString()).matches()) {
+            // Opening the path would give another file offset than the caller's.
+            copier.copyBytes(input, stdout);
+        } else if (!Files.exists(localFile)) {
             replaceFile(input, localFile.toAbsolutePath());
         } else if (DESCRIPTOR_PATH.matcher(localFile.toString()).matches()) {
             // The caller keeps writing to this descriptor, so its file must be neither replaced nor truncated.

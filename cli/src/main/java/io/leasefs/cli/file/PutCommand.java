@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "put", description = "Copy a local file or tree into LeaseFS. Each file appears whole or not at all.")
 public final class PutCommand extends ClientCommand {
+    /** Opening such a path would ignore the descriptor's offset, and read a closed stdin as empty. */
+    private static final Pattern STDIN_PATH = Pattern.compile("/dev/stdin|(/dev|/proc/self)/fd/0");
+
     @Parameters(index = "0", paramLabel = "LOCAL", description = "The local file, or - for stdin.")
     Path localPath;
 
@@ -134,7 +138,8 @@ public final class PutCommand extends ClientCommand {
     }
 
     private void publishFile(LeaseFsClient client, Path localFile, String path) throws IOException {
-        try (InputStream input = Files.newInputStream(localFile)) {
+        try (InputStream input =
+                STDIN_PATH.matcher(localFile.toString()).matches() ? System.in : Files.newInputStream(localFile)) {
             publishFile(client, input, path);
         }
     }

@@ -123,6 +123,7 @@ public final class TrashCommand {
         boolean restoresAll;
 
         private String lastPath = "";
+        private boolean hasIncompleteEntry;
 
         @Override
         protected void validateOptions() {
@@ -137,8 +138,13 @@ public final class TrashCommand {
                 visitEntries(client, path, entry -> {
                     if (entry.getCause() != DeletionCause.INCOMPLETE) {
                         restoreOnce(client, entry.getPath());
+                    } else {
+                        hasIncompleteEntry = true;
                     }
                 });
+                if (lastPath.isEmpty() && hasIncompleteEntry) {
+                    throw new IOException("the trash has only incomplete uploads for " + path + "; --id restores one");
+                }
             }
             // If --all found no entry, this call fails with the error for a path that is not in the trash.
             if (lastPath.isEmpty()) {

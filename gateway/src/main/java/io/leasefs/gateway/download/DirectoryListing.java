@@ -7,7 +7,6 @@ import io.leasefs.client.ListingPage;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
-import io.leasefs.protocol.error.NotFoundException;
 import java.io.IOException;
 import java.time.Instant;
 import org.eclipse.jetty.http.HttpStatus;
@@ -57,7 +56,7 @@ record DirectoryListing(LeaseFsClient client, String path, ListingPage firstPage
         });
     }
 
-    /** A directory that is deleted or replaced by a file between two pages has no further entries. */
+    /** Fails if the directory is renamed or deleted between two pages, so that a part cannot look like a whole listing. */
     private void visitEntries(EntryVisitor visitor) throws IOException {
         for (ListingPage page = firstPage; page.isDirectory(); ) {
             for (FileStatus entry : page.entries()) {
@@ -66,11 +65,7 @@ record DirectoryListing(LeaseFsClient client, String path, ListingPage firstPage
             if (!page.hasMore()) {
                 return;
             }
-            try {
-                page = client.listDirectoryPage(path, page.entries().getLast().getName(), 0, false);
-            } catch (NotFoundException _) {
-                return;
-            }
+            page = client.listDirectoryPage(path, page.entries().getLast().getName(), 0, false);
         }
     }
 

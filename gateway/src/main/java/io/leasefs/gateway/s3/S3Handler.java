@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
@@ -130,10 +131,23 @@ public final class S3Handler {
     private void sendBucket(HttpExchange exchange, S3Signature signature, String bucket, Map<String, String> parameters)
             throws IOException {
         boolean listsBucketDirectory = !parameters.getOrDefault("prefix", "").contains("/");
-        LeaseFsClient client;
+        LeaseFsClient client = openBucket(exchange, signature, bucket, listsBucketDirectory);
+        XmlDocument listing = new ObjectListing(
+                        client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
+                .listObjects();
+        // A bucket that was renamed meanwhile has looked empty, and a sync tool would delete its copy.
+        openBucket(exchange, signature, bucket, listsBucketDirectory);
+        listing.sendDocument(exchange);
+    }
+
+    /** Returns a client for the listing, or throws {@code NoSuchBucket}. */
+    @CanIgnoreReturnValue
+    private LeaseFsClient openBucket(
+            HttpExchange exchange, S3Signature signature, String bucket, boolean listsBucketDirectory)
+            throws IOException {
         try {
             RedeemedAccess access = sharedClient.redeemS3Signature(signature);
-            client = createClient(access);
+            LeaseFsClient client = createClient(access);
             // A token whose prefix lies below the bucket is not permitted to list the bucket's directory.
             boolean isKnownBucket =
                     exchange.isHeadRequest() && access.getBucketNamesList().contains(bucket);
@@ -145,17 +159,14 @@ public final class S3Handler {
                                     .isDirectory())) {
                 throw createNoSuchBucket(bucket);
             }
+            return client;
         } catch (NotFoundException _) {
             if (listsBucketDirectory) {
                 throw createNoSuchBucket(bucket);
             }
             // The prefix is not a valid path, so the client refuses it before any request and the cursor finds no key.
-            client = sharedClient;
+            return sharedClient;
         }
-        new ObjectListing(
-                        client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
-                .listObjects()
-                .sendDocument(exchange);
     }
 
     private void sendObject(HttpExchange exchange, LeaseFsClient client, String path, Map<String, String> parameters)

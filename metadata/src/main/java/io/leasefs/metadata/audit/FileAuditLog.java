@@ -80,7 +80,11 @@ public final class FileAuditLog implements AuditLog, Closeable {
         }
         queuedEvents.add(event);
         queuedBytes += event.request().getSerializedSize() + EVENT_OVERHEAD_BYTES;
-        if (!isWriteScheduled) {
+        scheduleWrite();
+    }
+
+    private synchronized void scheduleWrite() {
+        if (!isWriteScheduled && !executor.isShutdown()) {
             isWriteScheduled = true;
             executor.schedule(this::writeEvents, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -108,8 +112,10 @@ public final class FileAuditLog implements AuditLog, Closeable {
 
     private void writeEvents() {
         List<AuditEvent> events;
+        long eventBytes;
         long droppedCount;
         synchronized (this) {
+            eventBytes = queuedBytes;
             events = queuedEvents;
             droppedCount = droppedEventCount;
             queuedEvents = new ArrayList<>();
@@ -118,7 +124,10 @@ public final class FileAuditLog implements AuditLog, Closeable {
             isWriteScheduled = false;
         }
         if (droppedCount > 0) {
-            LOG.error("The audit log in {} lacks {} events, because its disk is too slow", directory, droppedCount);
+            LOG.error(
+                    "The audit log in {} lacks {} events, because its disk is too slow or fails",
+                    directory,
+                    droppedCount);
         }
         try {
             Files.createDirectories(directory);
@@ -131,7 +140,15 @@ public final class FileAuditLog implements AuditLog, Closeable {
                 }
             }
         } catch (IOException error) {
-            LOG.error("The audit log in {} may lack {} events: {}", directory, events.size(), error.toString());
+            LOG.warn(
+                    "The audit log in {} cannot be written, so its events stay queued: {}",
+                    directory,
+                    error.toString());
+            synchronized (this) {
+                queuedEvents.addAll(0, events);
+                queuedBytes += eventBytes;
+                scheduleWrite();
+            }
         }
     }
 

@@ -36,7 +36,20 @@ final class InodeTable {
 
     private static long estimateHeapBytes(Inode inode) {
         return Namespace.estimateHeapBytes(1, inode.name().length())
-                + (inode instanceof FileInode file ? CHUNK_BYTES * file.chunkCount() : 0);
+                + (inode instanceof FileInode file
+                        ? CHUNK_BYTES * file.chunkCount() + estimatePublicationBytes(file)
+                        : 0);
+    }
+
+    /** A close that publishes a file creates its missing parents and cannot be refused, so they count in advance. */
+    private static long estimatePublicationBytes(FileInode file) {
+        Lease lease = file.lease();
+        if (lease != null && lease.publication() != null) {
+            return Namespace.estimatePathBytes(lease.publication().getPath());
+        }
+        return file.upload() != null && file.parentId() == Inode.TRASH_PARENT_ID
+                ? Namespace.estimatePathBytes(file.name())
+                : 0;
     }
 
     @Nullable

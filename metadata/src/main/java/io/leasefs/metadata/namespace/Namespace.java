@@ -9,6 +9,7 @@ import static io.leasefs.protocol.wire.ErrorCode.NOT_FOUND;
 import static io.leasefs.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -208,6 +209,11 @@ public final class Namespace {
     /** Estimates the heap of inodes without chunks, whose names have {@code nameLength} characters in total. */
     public static long estimateHeapBytes(int inodeCount, int nameLength) {
         return 280L * inodeCount + 3L * nameLength;
+    }
+
+    /** Estimates the heap of {@code path} if each of its components is new. */
+    public static long estimatePathBytes(String path) {
+        return estimateHeapBytes(CharMatcher.is('/').countIn(path), path.length());
     }
 
     public long getFileCount() {

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
@@ -95,17 +94,13 @@ final class NamespaceBudget {
 
     private static long estimateGrowthBytes(EditRequest edit) {
         return switch (edit.getOperationCase()) {
-            case CREATE -> estimatePathBytes(edit.getCreate().getPath());
-            case MAKE_DIRECTORY -> estimatePathBytes(edit.getMakeDirectory().getPath());
-            case RESTORE -> estimatePathBytes(edit.getRestore().getTargetPath());
+            case CREATE -> Namespace.estimatePathBytes(edit.getCreate().getPath());
+            case MAKE_DIRECTORY ->
+                Namespace.estimatePathBytes(edit.getMakeDirectory().getPath());
+            case RESTORE -> Namespace.estimatePathBytes(edit.getRestore().getTargetPath());
             case RENAME ->
                 Namespace.estimateHeapBytes(0, edit.getRename().getTargetPath().length());
             default -> 0;
         };
-    }
-
-    /** Every component of {@code path} may be new. */
-    private static long estimatePathBytes(String path) {
-        return Namespace.estimateHeapBytes(CharMatcher.is('/').countIn(path), path.length());
     }
 }

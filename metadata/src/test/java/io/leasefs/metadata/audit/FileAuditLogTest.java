@@ -1,6 +1,7 @@
 package io.leasefs.metadata.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -10,6 +11,7 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.TokenRecord;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +46,20 @@ class FileAuditLogTest {
     }
 
     @Test
+    @ExpectedFailure("the events of one token push those of another out of the audit log")
+    void keepsEventOfOneTokenWhileThoseOfAnotherRotate() throws IOException {
+        try (var log = new FileAuditLog(directory, 1)) {
+            log.recordEvent(
+                    new AuditEvent(0, null, 0, "other", createDeletion(0).request(), null));
+            for (int index = 0; index < 40; index++) {
+                log.recordEvent(createDeletion(index));
+                readLines(log);
+            }
+            assertThat(readLines(log)).anyMatch(line -> line.contains("\"other\""));
+        }
+    }
+
+    @Test
     void skipsReplayedEntriesAndContinuesAfterATornLine() throws IOException {
         try (var log = new FileAuditLog(directory)) {
             log.recordEvent(createDeletion(1));
@@ -56,6 +72,19 @@ class FileAuditLogTest {
             assertThat(readLines(log)).hasSize(4).endsWith("{torn", """
                     {"time":"1970-01-01T00:00:00.003Z","token":"editor","operation":"delete",\
                     "arguments":{"path":"/file-3","permanent":true},"result":"ok","position":"0.3.0"}""");
+        }
+    }
+
+    @Test
+    void keepsEventsThroughAFailedWrite() throws IOException {
+        Path logDirectory = directory.resolve("audit");
+        try (var log = new FileAuditLog(logDirectory)) {
+            Files.createFile(logDirectory);
+            log.recordEvent(createDeletion(1));
+            assertThatThrownBy(() -> readLines(log)).hasRootCauseInstanceOf(IOException.class);
+            Files.delete(logDirectory);
+
+            assertThat(readLines(log)).singleElement().asString().contains("/file-1");
         }
     }
 

@@ -68,6 +68,16 @@ class FileCommandTest {
     @Test
     void putFailsWithClosedStdin() throws Exception {
         runScript("leasefs put - /closed-stdin <&-").assertFailure("Bad file descriptor");
+        runScript("leasefs put /dev/stdin /closed-stdin <&-").assertFailure("Bad file descriptor");
+    }
+
+    @Test
+    void getToThePathOfStdoutUsesTheDescriptor() throws Exception {
+        runScript("{ printf a; leasefs get /sample /dev/stdout; printf b; } > joined")
+                .assertSuccess();
+
+        assertThat(localDirectory.resolve("joined")).hasSize(LENGTH + 2);
+        runScript("leasefs get /sample /dev/stdout >&-").assertFailure("Bad file descriptor");
     }
 
     @Test

@@ -21,8 +21,10 @@ import io.tus.java.client.TusUploader;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -67,6 +69,52 @@ class GatewayProcessTest extends GatewayTestCase {
             waitUntil("the gateway has exited", () -> !gateway.node.isRunning());
         }
         assertThat(gateway.readFile("/drained")).isEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void keepsOrderOfManifestsThroughAPause() throws Exception {
+        String upload = "PUT /files/paused.m3u8 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + gateway.token
+                + "\r\nContent-Length: 2\r\n\r\n";
+        long pid = first.findPid().orElseThrow();
+        Duration pause = Duration.ofSeconds(3);
+        // The order is kept for 2 s of running time, so an attempt that a busy machine delays for longer is repeated.
+        waitUntil("the gateway runs for less than 1.5 s of an attempt", () -> {
+            long startNanos = System.nanoTime();
+            try (RawConnection earlier = gateway.openConnection();
+                    RawConnection later = gateway.openConnection()) {
+                later.writeText(upload + "v2");
+                waitUntil("the gateway has read the later request", () -> later.countPeerQueuedBytes() == 0);
+                ProcessSignals.sendSignal(pid, "STOP");
+                Thread.sleep(pause);
+                ProcessSignals.sendSignal(pid, "CONT");
+                // Only lets an expired timeout take effect.
+                Thread.sleep(100);
+                earlier.writeText(upload + "v1");
+
+                assertThat(earlier.readStatus()).isEqualTo(201);
+                assertThat(later.readStatus()).isEqualTo(201);
+            }
+            return System.nanoTime() - startNanos < pause.plusMillis(1500).toNanos();
+        });
+
+        assertThat(gateway.readFile("/paused.m3u8"))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("v2");
+    }
+
+    @Test
+    void restoreOfAllSkipsAnIncompleteUploadAtThePathItself() throws Exception {
+        try (RawConnection upload = gateway.startRequest("PUT", "/partial.ts", "Content-Length: 9000000\r\n")) {
+            upload.writeBytes(FILE_BYTES);
+        }
+        waitUntil(
+                "the upload is in the trash",
+                () -> gateway.client.listTrashPage("/partial.ts", null).getEntriesCount() == 1);
+
+        gateway.cluster
+                .commands()
+                .runCommand("trash", "restore", "--all", "/partial.ts")
+                .assertFailure("only incomplete uploads");
     }
 
     @Test

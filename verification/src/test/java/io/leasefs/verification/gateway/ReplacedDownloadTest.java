@@ -2,12 +2,14 @@ package io.leasefs.verification.gateway;
 
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.TestCluster;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
@@ -64,14 +66,7 @@ class ReplacedDownloadTest extends GatewayTestCase {
 
     @Test
     void endsListingWhenFileReplacesDirectoryBetweenTwoPages() throws Exception {
-        // With such paths the first page of 1,000 entries exceeds the socket buffers, so the gateway waits inside it.
-        String directory = ("/" + "d".repeat(250)).repeat(15);
-        cluster.client().createDirectory(directory, true);
-        AsyncClient client = cluster.client().getAsyncClient();
-        IntStream.range(0, 1100)
-                .mapToObj(index -> client.createDirectory(directory + "/" + index, false))
-                .toList()
-                .forEach(CompletableFuture::join);
+        String directory = createLargeDirectory("d");
 
         var response = gateway.http.send(gateway.createRequest(directory).build(), BodyHandlers.ofInputStream());
         cluster.client().deletePathPermanently(directory, true);
@@ -81,6 +76,28 @@ class ReplacedDownloadTest extends GatewayTestCase {
         assertThat(new ObjectMapper().readTree(response.body()).get("entries").findValuesAsText("type"))
                 .hasSize(1000)
                 .containsOnly("directory");
+    }
+
+    @Test
+    void abortsListingWhenDirectoryIsRenamedBetweenTwoPages() throws Exception {
+        String directory = createLargeDirectory("r");
+
+        var response = gateway.http.send(gateway.createRequest(directory).build(), BodyHandlers.ofInputStream());
+        cluster.client().renamePath(directory, "/renamed", false);
+
+        assertThatThrownBy(response.body()::readAllBytes).isInstanceOf(IOException.class);
+    }
+
+    private String createLargeDirectory(String letter) throws IOException {
+        // With such paths the first page of 1,000 entries exceeds the socket buffers, so the gateway waits inside it.
+        String directory = ("/" + letter.repeat(250)).repeat(15);
+        cluster.client().createDirectory(directory, true);
+        AsyncClient client = cluster.client().getAsyncClient();
+        IntStream.range(0, 1100)
+                .mapToObj(index -> client.createDirectory(directory + "/" + index, false))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return directory;
     }
 
     private void replaceDirectoryWithFile() throws Exception {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +96,38 @@ final class S3Test {
                         .assertSuccess()
                         .getText())
                 .isEmpty();
+    }
+
+    @Test
+    void listingOfBucketThatIsRenamedIsWholeOrFails() throws Exception {
+        LeaseFsClient client = gateway.cluster.client();
+        // A recursive listing asks the leader once for each directory before it reaches the only key.
+        for (int index = 0; index < 200; index++) {
+            client.createDirectory("/moving-0/" + index, true);
+        }
+        gateway.cluster.writeFile("/moving-0/last/a.ts", CONTENT, 0);
+        S3Credentials keys = client.getS3Credentials();
+        for (int index = 0; index < 20; index++) {
+            String bucket = "/moving-" + index;
+            var response = new FutureTask<>(() -> runClient(createClient(
+                    Map.of(),
+                    List.of(
+                            "curl",
+                            "--silent",
+                            "--cacert",
+                            getAuthorityFile(),
+                            "--aws-sigv4",
+                            "aws:amz:us-east-1:s3",
+                            "--user",
+                            keys.getAccessKeyId() + ":" + keys.getSecretAccessKey(),
+                            endpoint + bucket))));
+            Thread.ofVirtual().start(response);
+            Thread.sleep(10L * index);
+
+            client.renamePath(bucket, "/moving-" + (index + 1), false);
+
+            assertThat(response.get().getText()).containsAnyOf("<Key>last/a.ts</Key>", "NoSuchBucket");
+        }
     }
 
     @Test
