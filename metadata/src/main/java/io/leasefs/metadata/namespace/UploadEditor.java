@@ -85,7 +85,8 @@ final class UploadEditor {
             namespace.removeTrashEntry(entry);
             file = file.withLink(Inode.NO_PARENT_ID, "");
             publication = CreateFile.newBuilder()
-                    .setPath(path)
+                    // A trash entry needs the normalized path.
+                    .setPath(namespace.getLogFormatVersion() >= LogFormat.VERSION_5 ? entry.name() : path)
                     .setCreateParents(true)
                     .setPublishOnClose(true)
                     .setKeepIncomplete(true)

@@ -147,6 +147,34 @@ class UploadEditorTest {
     }
 
     @Test
+    void uploadThatWasResumedByAnUnnormalizedPathCanBeResumedAgain() throws IOException {
+        FileLease first = createFile(CreateFile.newBuilder()
+                .setResumable(true)
+                .setPublishOnClose(true)
+                .setKeepIncomplete(true));
+        fenceUpload(first);
+        finishRecovery(first, 10);
+        var request = ResumeUpload.newBuilder()
+                .setUpload(createId(first).toBuilder().setPath("/" + PATH))
+                .setOffset(10);
+        FileLease second = driver.applyRequest(EditRequest.newBuilder().setResumeUpload(request))
+                .getEditResult()
+                .getLease()
+                .getLease();
+        driver.addChunk(second, 1);
+        fenceUpload(second);
+        driver.applyEdit(Edit.newBuilder()
+                .setFinishRecovery(FinishRecovery.newBuilder()
+                        .setFileId(second.getFileId())
+                        .setEpoch(second.getEpoch() + 1)
+                        .setLength(30)
+                        .addSeals(createSeal(1, 10, 30))));
+
+        assertThat(listTrash()).extracting(TrashEntry::name).containsExactly(PATH);
+        assertThat(resumeUpload(first, 30).hasFailure()).isFalse();
+    }
+
+    @Test
     void latestManifestWinsWithoutTrash() throws IOException {
         var request = CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true);
         FileLease first = createFile(request);

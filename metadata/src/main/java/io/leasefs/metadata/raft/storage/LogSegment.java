@@ -60,7 +60,7 @@ final class LogSegment implements Closeable {
     static LogSegment openSegment(Path file) throws IOException {
         Matcher matcher = NAME_PATTERN.matcher(file.getFileName().toString());
         if (!matcher.matches()) {
-            throw new ForeignFileException(file);
+            throw new UnusableDirectoryException("%s is not a log segment. Move it out of that directory.".formatted(file));
         }
         return new LogSegment(file, Long.parseLong(matcher.group(1)));
     }
@@ -84,18 +84,21 @@ final class LogSegment implements Closeable {
                 throw createDamageException(getNextIndex());
             }
             logger.warn("Dropping a torn tail of {} bytes from {}", content.length - offset, file);
+        }
+        try {
             writeChannel.truncate(offset);
+            if (isLastSegment) {
+                // After a crash between a failed sync and its truncation, these pages are clean but not on the disk.
+                writeRecords(
+                        ByteBuffer.wrap(content).slice(lastAppendOffset, offset - lastAppendOffset),
+                        lastAppendOffset,
+                        device);
+            }
+            // A killed process may have left these entries in the page cache only.
+            device.syncLogSegment(writeChannel);
+        } catch (IOException e) {
+            throw new UnusableDirectoryException("cannot write %s: %s".formatted(file, e.getMessage()), e);
         }
-        if (isLastSegment) {
-            // If a process died between a failed sync and its truncation, these pages are cached, clean and not on the
-            // disk.
-            writeRecords(
-                    ByteBuffer.wrap(content).slice(lastAppendOffset, offset - lastAppendOffset),
-                    lastAppendOffset,
-                    device);
-        }
-        // A killed process may have left these entries in the page cache only.
-        writeChannel.force(true);
     }
 
     /** Appends and syncs {@code entries}. After a failure the segment must not be modified again. */

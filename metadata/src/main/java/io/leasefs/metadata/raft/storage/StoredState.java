@@ -101,8 +101,8 @@ public final class StoredState implements JRaftServiceFactory {
         } catch (UnsupportedFormatException e) {
             throw new IOException(
                     "cannot load %s: %s. Run the release that wrote it.".formatted(directory, e.getMessage()), e);
-        } catch (ForeignFileException | AccessDeniedException e) {
-            // One mistake of an operator's script may affect every member, so the state stays in place.
+        } catch (UnusableDirectoryException | AccessDeniedException e) {
+            // Such a cause may affect every member, so the state stays in place.
             throw e;
         } catch (IOException e) {
             if (context.getPeerAddresses().isEmpty()) {

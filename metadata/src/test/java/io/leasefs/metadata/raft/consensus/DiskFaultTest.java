@@ -263,4 +263,29 @@ class DiskFaultTest {
             assertThat(member.directory.resolve("damaged")).doesNotExist();
         }
     }
+
+    /** A full copy-on-write file system refuses even the overwrite of the last append. */
+    @Test
+    void failedWriteStopsTheStartAndIsNoDamage() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            for (TestMember member : group.members) {
+                member.nextSync.set(new StorageDevice() {
+                    @Override
+                    public void syncLogSegment(FileChannel channel) throws IOException {
+                        throw new IOException("No space left on device");
+                    }
+                });
+
+                assertThatThrownBy(member::start).hasMessageContaining("No space left on device");
+                assertThat(member.directory.resolve("damaged")).doesNotExist();
+                member.stop();
+            }
+
+            TestGroup.startMembers(group.members);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
 }

@@ -3,6 +3,7 @@ package io.leasefs.metadata.raft.consensus;
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.metadata.raft.transport.MemberMessages;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -193,6 +194,23 @@ class ReplicationTest {
             follower.stateMachine.applyRelease.complete(null);
             follower.isIsolated = false;
             group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    /** The stopped member stands for one that is still loading its image. */
+    @Test
+    @ExpectedFailure("after a restart of all members, no replay starts before the slowest has loaded its image")
+    void restartedMemberReplaysItsLogWhileAnotherIsStarting() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(20);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            TestMember member = group.members.getFirst();
+
+            TestGroup.startMembers(group.members.subList(0, 2));
+            waitUntil("the member has probed the others", () -> member.getMaintenanceRoundCount() > 10);
+
+            assertThat(member.stateMachine.entries).contains(group.acknowledgedEntries.getFirst());
         }
     }
 }

@@ -279,7 +279,9 @@ final class TestMember implements StorageDevice {
     }
 
     boolean hasPurgedLog() {
-        return !listFiles("raft/log").getFirst().endsWith("0000000000000000001.log");
+        // A member that lags may not have stored any entry yet.
+        List<Path> segments = listFiles("raft/log");
+        return !segments.isEmpty() && !segments.getFirst().endsWith("0000000000000000001.log");
     }
 
     @Override
