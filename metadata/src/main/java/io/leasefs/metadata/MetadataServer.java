@@ -160,6 +160,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     }
 
     @Override
+    public int getGeneration() {
+        return state.getIdAllocator().getGeneration();
+    }
+
+    @Override
     public LogState getLogState() {
         if (leader == null) {
             return LogState.LOG_STATE_UNKNOWN;
@@ -269,6 +274,14 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             editLog.transferLeadership(request.getAdmin().getTransferLeadershipAddress(), callback);
         } else if (request.getAdmin().hasSetMembers()) {
             editLog.setMembers(request.getAdmin().getSetMembers().getAddressesList(), callback);
+        } else if (request.getAdmin().hasAcceptMetadataLoss()) {
+            leader.handleRequest(connection, request, response -> {
+                if (response.hasFailure()) {
+                    callback.accept(response);
+                } else {
+                    editLog.fenceLostEntries(() -> callback.accept(response));
+                }
+            });
         } else if (isGrowth(request) && editLog.isOutOfSpace()) {
             callback.accept(Responses.LOG_DISK_FULL);
         } else {

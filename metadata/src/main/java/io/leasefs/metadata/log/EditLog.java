@@ -51,6 +51,11 @@ public interface EditLog {
     /** Lets this member vote although too few members have answered its vote gate. */
     void overrideVoteGate();
 
+    /** Keeps members that hold lost entries from bringing them back, and calls back. It may change the leader. */
+    default void fenceLostEntries(Runnable callback) {
+        callback.run();
+    }
+
     /** Returns the latest membership that this member knows, as the same instance until it changes. */
     Membership getMembership();
 

@@ -48,4 +48,9 @@ public interface LogStateMachine {
         /** Writes a versioned, checksummed image, which {@code ImageReader.verifyImage} checks without loading it. */
         void writeImage(OutputStream output) throws IOException;
     }
+
+    /** Returns the generation of the applied state, which rises when a loss of entries is accepted. */
+    default int getGeneration() {
+        return 0;
+    }
 }

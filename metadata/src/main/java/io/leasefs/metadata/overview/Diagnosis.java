@@ -78,6 +78,7 @@ public final class Diagnosis {
             Stream.concat(
                             member.getStatus().getServer().getAlertsList().stream(),
                             member.getStatus().getAlertsList().stream())
+                    .filter(alert -> !isLagOfSilentMember(alert))
                     .forEach(alert -> findings.add(Finding.newBuilder()
                             .setAlert(alert)
                             .setIsCritical(CRITICAL_KINDS.contains(alert.getKind()))
@@ -97,6 +98,14 @@ public final class Diagnosis {
 
     public static boolean isDown(NodeStatus gateway) {
         return gateway.getSilentMillis() > MAX_GATEWAY_SILENCE_MILLIS;
+    }
+
+    /** The alert {@code metadata_server_unreachable} already names such a member. */
+    private boolean isLagOfSilentMember(Alert alert) {
+        return alert.getKind().equals("metadata_server_behind")
+                && members.stream()
+                        .anyMatch(member ->
+                                member.hasFailure() && alert.getCause().contains(" " + member.getAddress() + " "));
     }
 
     private void checkGroup() {

@@ -40,6 +40,7 @@ final class ImageScheduler implements AutoCloseable {
     private long imageIndex;
     private long imageSizeBytes;
     private long retryNanos = System.nanoTime();
+    private long requestedImageIndex;
     private boolean isSaving;
     private boolean isVerifying;
     private boolean isStoredImageDamaged;
@@ -88,11 +89,17 @@ final class ImageScheduler implements AutoCloseable {
         return lastFailure;
     }
 
+    /** Makes an image due until one covers {@code index}. */
+    synchronized void requestImage(long index) {
+        requestedImageIndex = index;
+    }
+
     /** Starts an image if one is due. It may wait for JRaft's locks. */
     void startImageIfDue(Node node) {
         boolean needsNewIndex;
         synchronized (this) {
             boolean isDue = isStoredImageDamaged
+                    || imageIndex < requestedImageIndex
                     || backlogBytes >= getLimits().imageThresholdBytes()
                     || backlogEntryCount >= getLimits().imageThresholdEntryCount();
             if (!isDue || isSaving || System.nanoTime() - retryNanos < 0) {

@@ -196,6 +196,17 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public void fenceLostEntries(Runnable callback) {
+        RaftMember current = member;
+        Thread.startVirtualThread(() -> {
+            if (current != null) {
+                current.fenceLostEntries();
+            }
+            context.loop().execute(callback);
+        });
+    }
+
+    @Override
     public Membership getMembership() {
         RaftMember current = member;
         return current == null ? Membership.getDefaultInstance() : current.getMembership();

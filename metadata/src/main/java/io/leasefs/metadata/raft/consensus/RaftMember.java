@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
@@ -22,6 +23,7 @@ import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,8 @@ final class RaftMember implements AutoCloseable {
     /** Applies if the wall clock is behind the one of an earlier jump. */
     private static final long MIN_OVERRIDE_TERM_STEP = 100;
 
+    private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(15);
+
     private final MemberContext context;
     private final StoredState state;
     private final VoteGate gate;
@@ -63,6 +67,10 @@ final class RaftMember implements AutoCloseable {
     private final ScheduledExecutorService maintenanceThread;
     private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
     private volatile Membership membership;
+
+    /** Whether the group has accepted a loss without this member, whose entries may then differ at equal terms. */
+    private volatile boolean hasMissedAcceptedLoss;
+
     private volatile LongSupplier commitIndex = () -> 0;
     private final AtomicLong roundCount = new AtomicLong();
 
@@ -150,16 +158,35 @@ final class RaftMember implements AutoCloseable {
         return gate;
     }
 
-    /**
-     * Absent members may have used any of the next terms, and entries with equal terms and indexes pass for equal. So the
-     * term jumps to the wall clock in milliseconds, as at a restore. It blocks.
-     */
+    /** It blocks. */
     void overrideVoteGate() {
         if (!gate.isOpen() || gate.findAlert(lastSeenPosition).isPresent()) {
-            long knownTerm = Math.max(state.getTerm(), gate.getTermFloor());
-            node.raiseTerm(Math.max(System.currentTimeMillis(), knownTerm + MIN_OVERRIDE_TERM_STEP));
+            startUnusedTerm();
         }
         gate.overrideGate();
+    }
+
+    /** Moves the log to a term above those of all lost entries. It blocks for the election, up to a timeout. */
+    void fenceLostEntries() {
+        if (Memberships.listAddresses(membership).size() == 1) {
+            return;
+        }
+        long term = startUnusedTerm();
+        long deadlineNanos = System.nanoTime() + FENCE_TIMEOUT.toNanos();
+        while (logManager.getTerm(node.getCommitIndex()) < term && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS));
+        }
+    }
+
+    /**
+     * Absent members may have used any of the next terms, and entries with equal terms and indexes pass for equal. So the
+     * term jumps to the wall clock in milliseconds, as at a restore.
+     */
+    private long startUnusedTerm() {
+        long knownTerm = Math.max(state.getTerm(), gate.getTermFloor());
+        long term = Math.max(System.currentTimeMillis(), knownTerm + MIN_OVERRIDE_TERM_STEP);
+        node.raiseTerm(term);
+        return term;
     }
 
     void recordLogState(LogState logState) {
@@ -168,14 +195,14 @@ final class RaftMember implements AutoCloseable {
 
     /**
      * Returns whether the entry at {@code index} of the leader of {@code leaderTerm} rules out one that this member knows to
-     * be committed, as after an override. JRaft cannot undo an applied entry, so the member then stops, and is refilled.
+     * be committed, as after an override or an accepted loss. JRaft cannot undo an applied entry, so the member then stops, and is refilled.
      */
     boolean stopIfDiverged(long leaderTerm, long index, long term) {
-        if (!node.contradictsCommittedEntry(leaderTerm, index, term)) {
+        if (!hasMissedAcceptedLoss && !node.contradictsCommittedEntry(leaderTerm, index, term)) {
             return false;
         }
         var failure = new IOException(
-                "the leader of term %d lacks entries that this server has applied. The next start moves this server's state to damaged/, and refills it"
+                "the leader of term %d has given up entries that this server may hold. The next start moves this server's state to damaged/, and refills it"
                         .formatted(leaderTerm));
         try {
             state.markDiverged();
@@ -207,6 +234,7 @@ final class RaftMember implements AutoCloseable {
         ProbeResponse.Builder response = gate.createResponse(state.getTerm(), getLastPosition(false));
         Optional.ofNullable(serviceMonitor.getContacts()).ifPresent(response::setContacts);
         return response.setHasLostEntries(state.hasLostEntries())
+                .setGeneration(bridge.getGeneration())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
@@ -343,9 +371,17 @@ final class RaftMember implements AutoCloseable {
     }
 
     private void recordResponse(String peer, ProbeResponse response) {
+        LogPosition position = lastSeenPosition;
+        if (!gate.isOpen()
+                && !state.isIncomplete()
+                && !state.hasLostEntries()
+                && response.getGeneration() > bridge.getGeneration()
+                && response.getLastLogTerm() >= position.term() + MIN_OVERRIDE_TERM_STEP) {
+            hasMissedAcceptedLoss = true;
+        }
         if (response.getHasLostEntries()
                 && !state.hasLostEntries()
-                && response.getLastLogIndex() < lastSeenPosition.index()) {
+                && (response.getLastLogIndex() < position.index() || response.getLastLogTerm() < position.term())) {
             gate.recordStalePeer(peer);
         } else {
             gate.recordResponse(peer, response);

@@ -49,6 +49,7 @@ final class StateMachineBridge extends StateMachineAdapter {
     private final CompletableFuture<Boolean> mayLead = new CompletableFuture<>();
     private volatile String leaderAddress = "";
     private volatile long appliedIndex;
+    private volatile int generation;
     private volatile boolean isLeader;
 
     /** Confined to the loop. */
@@ -84,6 +85,10 @@ final class StateMachineBridge extends StateMachineAdapter {
         return appliedIndex;
     }
 
+    int getGeneration() {
+        return generation;
+    }
+
     boolean isLeader() {
         return isLeader;
     }
@@ -117,6 +122,11 @@ final class StateMachineBridge extends StateMachineAdapter {
                 stateMachine.applyEntry(index, entry);
             }
             index++;
+        }
+        if (stateMachine.getGeneration() != generation) {
+            generation = stateMachine.getGeneration();
+            // After a restart, the other members' vote gates need the generation before any entry is applied.
+            imageScheduler.requestImage(appliedIndex);
         }
     }
 
@@ -172,6 +182,7 @@ final class StateMachineBridge extends StateMachineAdapter {
             runOnLoop(() -> {
                 appliedIndex = imageIndex;
                 installer.run();
+                generation = stateMachine.getGeneration();
             });
             imageScheduler.recordLoadedImage(imageIndex, Files.size(snapshot.resolve(ImageStore.IMAGE_FILE)));
             return true;

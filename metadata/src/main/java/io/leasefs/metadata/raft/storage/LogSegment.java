@@ -60,7 +60,8 @@ final class LogSegment implements Closeable {
     static LogSegment openSegment(Path file) throws IOException {
         Matcher matcher = NAME_PATTERN.matcher(file.getFileName().toString());
         if (!matcher.matches()) {
-            throw new UnusableDirectoryException("%s is not a log segment. Move it out of that directory.".formatted(file));
+            throw new UnusableDirectoryException(
+                    "%s is not a log segment. Move it out of that directory.".formatted(file));
         }
         return new LogSegment(file, Long.parseLong(matcher.group(1)));
     }

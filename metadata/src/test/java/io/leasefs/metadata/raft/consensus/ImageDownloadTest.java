@@ -51,6 +51,8 @@ final class ImageDownloadTest {
             List<TestMember> peers = group.getOtherMembers(follower);
             follower.stop();
             group.commitEntriesUntil("the logs are purged", () -> peers.stream().allMatch(TestMember::hasPurgedLog));
+            // An image that the leader finishes during the download would rightly cause a second download.
+            peers.forEach(TestMember::waitUntilNoImageIsDue);
             List<Long> downloadTerms = new CopyOnWriteArrayList<>();
             follower.dropsRequest = (peer, request) -> {
                 if (request instanceof GetFileRequest getFile

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A state machine that lists its entries, with switches that damage or delay its images. */
 final class ListStateMachine implements LogStateMachine {
+    static final String GENERATION_ENTRY = "raise the generation";
+
     final List<String> entries = new CopyOnWriteArrayList<>();
     final AtomicInteger startedImageCount = new AtomicInteger();
     final AtomicInteger loadedImageCount = new AtomicInteger();
@@ -51,6 +53,11 @@ final class ListStateMachine implements LogStateMachine {
     @Override
     public Contacts getContacts() {
         return contacts;
+    }
+
+    @Override
+    public int getGeneration() {
+        return entries.contains(GENERATION_ENTRY) ? 1 : 0;
     }
 
     @Override

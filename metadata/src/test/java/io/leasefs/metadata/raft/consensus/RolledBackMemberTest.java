@@ -271,4 +271,62 @@ class RolledBackMemberTest {
             group.assertAcknowledgedEntriesEverywhere();
         }
     }
+
+    /**
+     * The lost entry has the index of the entry that accepts the loss. It also has that entry's term, or a later one, with
+     * which its member could win an election.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void directoryWithLostEntryIsDiscardedAfterTheLossIsAccepted(boolean hasLaterTerm) throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            List<Path> oldDisks = new ArrayList<>();
+            for (TestMember member : group.members) {
+                oldDisks.add(member.createSpareDisk(false));
+            }
+            TestGroup.startMembers(group.members);
+            if (hasLaterTerm) {
+                group.members.forEach(group::transferLeadership);
+            }
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            String lostEntry = group.acknowledgedEntries.removeLast();
+            group.members.forEach(TestMember::stop);
+            TestMember returningMember = group.members.getLast();
+            Path newestDisk = Files.move(returningMember.directory, directory.resolve("newest"));
+            for (TestMember member : group.members) {
+                member.stopAndReplaceDisk(oldDisks.removeFirst());
+                member.start();
+            }
+            acceptLoss(group);
+
+            group.members.forEach(TestMember::stop);
+            returningMember.stopAndReplaceDisk(newestDisk);
+            TestGroup.startMembers(group.members);
+
+            waitUntil("the returning member stops", () -> {
+                assertThat(group.members).noneMatch(member -> member.stateMachine.entries.contains(lostEntry));
+                return returningMember.fatalError != null;
+            });
+            returningMember.stop();
+            returningMember.start();
+            group.assertAcknowledgedEntriesEverywhere();
+            assertThat(returningMember.stateMachine.entries)
+                    .contains(ListStateMachine.GENERATION_ENTRY)
+                    .doesNotContain(lostEntry);
+        }
+    }
+
+    private static void acceptLoss(TestGroup group) {
+        waitUntil(
+                "the generation rises",
+                () -> group.waitForLeader().proposeEntry(ListStateMachine.GENERATION_ENTRY) == null);
+        group.waitForLeader().fenceLostEntries();
+        group.commitEntries(1);
+        group.assertAcknowledgedEntriesEverywhere();
+        group.members.stream().filter(TestMember::isRunning).forEach(TestMember::waitUntilNoImageIsDue);
+    }
 }

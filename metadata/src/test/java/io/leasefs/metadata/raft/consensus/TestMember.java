@@ -257,6 +257,21 @@ final class TestMember implements StorageDevice {
         log.getMember().overrideVoteGate();
     }
 
+    void fenceLostEntries() {
+        log.getMember().fenceLostEntries();
+    }
+
+    /** Returns after a whole maintenance round in which no image was written and no entry was applied. */
+    void waitUntilNoImageIsDue() {
+        waitUntil("no image is due", () -> {
+            boolean isCurrent = readEntries().join().isPresent();
+            MetadataServerStatus status = getStatus();
+            long roundCount = getMaintenanceRoundCount();
+            waitUntil("a maintenance round ends", () -> getMaintenanceRoundCount() > roundCount + 1);
+            return isCurrent && !status.getIsWritingImage() && getStatus().equals(status);
+        });
+    }
+
     List<Path> listFiles(String subdirectory) {
         try {
             return DurableFiles.listDirectory(directory.resolve(subdirectory));
