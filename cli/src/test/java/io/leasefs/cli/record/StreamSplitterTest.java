@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -217,6 +218,53 @@ class StreamSplitterTest extends SimulatedRecorder {
         assertThat(decodeAllFiles())
                 .hasSizeGreaterThanOrEqualTo(50 + STEP_COUNT)
                 .endsWith(decodeFrames(ByteString.copyFrom(clip)).toArray(String[]::new));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FRAGMENTED_MP4, MATROSKA})
+    void storesArchiveOfClipsUnchanged(String format) throws Exception {
+        ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + format));
+        ByteString entryHeader = ByteString.copyFromUtf8("clip" + "\0".repeat(508));
+        ByteString archive =
+                ByteString.copyFrom(List.of(entryHeader, clip.substring(0, clip.size() / 2), entryHeader, clip));
+        splitter.addBytes(archive.asReadOnlyByteBuffer());
+        finishRecording();
+
+        assertThat(filesById.values()).containsExactly(archive);
+    }
+
+    @Test
+    @ExpectedFailure("MP4 or Matroska after binary data is taken for an archive, and rolls over at any byte")
+    void findsStreamAfterBinaryData() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        splitter.addBytes(ByteBuffer.allocate(100));
+        splitter.addBytes(ByteBuffer.wrap(clip));
+        finishRecording();
+
+        assertThat(filesById.values()).extracting(ByteString::size).containsExactly(100, clip.length);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "MPEG-TS that is cut between two packets counts as complete, so its encoder's death raises no alert")
+    void reportsTransportStreamThatEndsBetweenPacketsOfOneFrame() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, Clips.findVideoFrames(clip).get(25) + 188));
+
+        assertThat(splitter.endInput(false)).isPositive();
+    }
+
+    @Test
+    @ExpectedFailure("with open groups of pictures, no file plays the frames just before a roll-over by itself")
+    void keepsEveryFrameOfOpenGroupsOfPictures() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=24:open-gop=1:bframes=3:b-adapt=0" + MPEG_TS);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
     }
 
     @ParameterizedTest

@@ -54,6 +54,9 @@ public final class BoundaryScanner {
     private @Nullable ContainerParser parser;
     private long offset;
 
+    /** Text, such as an encoder's status lines, has no zero byte. An archive has one before its first member. */
+    private long firstZeroOffset = Long.MAX_VALUE;
+
     public BoundaryScanner() {
         this(null);
     }
@@ -82,7 +85,7 @@ public final class BoundaryScanner {
             int startIndex = (int) Math.max(0, start.offset() - offset);
             int endIndex = (int) (start.offset() + start.signature().remaining() - offset);
             parseBytes(part.slice(0, startIndex));
-            if (start.offset() == 0 || !mayStreamStart() || (parser != null && parser.isInsideAttachment())) {
+            if (start.offset() == 0 || !mayStreamStart() || isEmbedded(start)) {
                 parseBytes(part.slice(startIndex, endIndex - startIndex));
             } else {
                 startStream(start);
@@ -108,6 +111,11 @@ public final class BoundaryScanner {
                         && getFormat() == ContainerFormat.UNSTRUCTURED;
     }
 
+    /** Returns whether the header at {@code start} is the content of an attachment, or of binary data without a format. */
+    private boolean isEmbedded(StreamStart start) {
+        return parser instanceof ElementParser ? parser.isInsideAttachment() : firstZeroOffset < start.offset();
+    }
+
     private void startStream(StreamStart start) {
         results.addStreamStart(start.offset(), Math.min(start.offset(), isTruncated() ? getBoundary() : offset));
         offset = start.offset() + start.signature().remaining();
@@ -118,6 +126,11 @@ public final class BoundaryScanner {
     }
 
     private void parseBytes(ByteBuffer unscanned) {
+        for (int index = 0; firstZeroOffset == Long.MAX_VALUE && index < unscanned.remaining(); index++) {
+            if (unscanned.get(unscanned.position() + index) == 0) {
+                firstZeroOffset = offset + index;
+            }
+        }
         offset += unscanned.remaining();
         while (parser == null && unscanned.hasRemaining()) {
             signature.put(unscanned.get());

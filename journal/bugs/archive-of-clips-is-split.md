@@ -1,0 +1,11 @@
+# An archive of clips was split, and lost bytes
+
+- **Found by:** An independent, model-run test of the recorder's fixes. No release had the bug.
+- **Symptom:** With a spool, `record` stored a tar stream of two clips in three files. If the first clip ended inside a cluster,
+  24,397 bytes were in no file. The exit status was 0.
+- **Cause:** The search for a header after status lines accepted one after any data, and the next header counted as a restart
+  of the encoder.
+- **Fix:** A first header starts a stream only if no zero byte precedes it.
+- **Cost:** MP4 or Matroska after binary garbage is stored byte for byte as data without a format, as in 0.2.0, so its files
+  do not play by themselves. `StreamSplitterTest#findsStreamAfterBinaryData` shows that.
+- **Test:** `StreamSplitterTest#storesArchiveOfClipsUnchanged`.
