@@ -23,6 +23,7 @@ import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNetwork;
@@ -143,6 +144,19 @@ final class GrantTest {
 
         fixture.waitUntil(() -> !responses.isEmpty());
         assertThat(responses.getFirst().getFailure().getCode()).isEqualTo(PERMISSION_DENIED);
+    }
+
+    @Test
+    @ExpectedFailure("A revoked client can still query the length of an open chunk that it knew")
+    void refusesQueryWithExpiredGrant() {
+        var verifier = new GrantVerifier(
+                fixture.network.addHost("verifier").startProcess().createLoop(), GRANT_SIGNER, createPosition(0, 5));
+        QueryReplica query = QueryReplica.newBuilder()
+                .setFileId(FILE_ID)
+                .setGrant(GRANT_SIGNER.signFileGrant(Scope.READ, FILE_ID, createPosition(0, 4)))
+                .build();
+
+        assertThat(verifier.findRefusal(query)).isNotNull();
     }
 
     @Test

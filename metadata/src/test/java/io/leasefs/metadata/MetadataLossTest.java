@@ -61,6 +61,7 @@ class MetadataLossTest {
     private long leaseClockNanos;
     private long sealedDigest = LOST_CHUNK.computeDigest();
     private boolean isConnectionClosed;
+    private boolean hasQuorum = true;
 
     private LogPosition seenPosition =
             LogPosition.newBuilder().setGeneration(2).setIndex(50).build();
@@ -150,6 +151,16 @@ class MetadataLossTest {
         assertThat(storage.findServiceRefusal()).isNull();
     }
 
+    @Test
+    void deposedLeaderReportsNoLoss() {
+        hasQuorum = false;
+
+        connectChunkServer(0);
+
+        assertThat(storage.findServiceRefusal().getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).doesNotContain("metadata_loss");
+    }
+
     private void acceptMetadataLoss() {
         loop.execute(() -> storage.getLeader()
                 .getAdminCommands()
@@ -232,7 +243,7 @@ class MetadataLossTest {
 
         @Override
         public void awaitReadBarrier(Consumer<Boolean> callback) {
-            loop.execute(() -> callback.accept(true));
+            loop.execute(() -> callback.accept(hasQuorum));
         }
 
         @Override

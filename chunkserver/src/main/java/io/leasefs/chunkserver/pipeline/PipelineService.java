@@ -121,8 +121,8 @@ public final class PipelineService {
         writeStreams.forEach(ReplicaWriteStream::publishDelay);
     }
 
-    void recordFlush(long fileId, long flushPoint, long commitNanos) {
-        statistics.recordFlush(fileId, flushPoint, commitNanos);
+    void recordFlush(long fileId, long epoch, long flushPoint, long commitNanos) {
+        statistics.recordFlush(fileId, epoch, flushPoint, commitNanos);
         lastCommitNanos = commitNanos;
         lastCommitPeriod = activityPeriod;
     }

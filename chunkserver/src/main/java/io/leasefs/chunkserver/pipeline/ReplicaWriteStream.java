@@ -346,7 +346,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             if (isHead() && acknowledged.getFlushPoint() > committedFlushPoint) {
                 committedFlushPoint = acknowledged.getFlushPoint();
                 service.recordFlush(
-                        create.getFileId(), committedFlushPoint, service.loop.getNanoTime() - append.arrivalNanoTime());
+                        create.getFileId(),
+                        create.getVersion(),
+                        committedFlushPoint,
+                        service.loop.getNanoTime() - append.arrivalNanoTime());
             }
         }
         if (acknowledged == null) {

@@ -10,6 +10,7 @@ public final class WriteStatistics {
     private static final int RATE_SAMPLE_COUNT = 8;
 
     private final Long2LongOpenHashMap flushPointsByFileId = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap epochsByFileId = new Long2LongOpenHashMap();
     private LongConsumer flushObserver = _ -> {};
     long writtenBytes;
     long failedStreamCount;
@@ -41,8 +42,11 @@ public final class WriteStatistics {
         CommittedFlushes.Builder flushes = CommittedFlushes.newBuilder();
         flushPointsByFileId
                 .long2LongEntrySet()
-                .fastForEach(entry -> flushes.addFileIds(entry.getLongKey()).addFlushPoints(entry.getLongValue()));
+                .fastForEach(entry -> flushes.addFileIds(entry.getLongKey())
+                        .addFlushPoints(entry.getLongValue())
+                        .addEpochs(epochsByFileId.get(entry.getLongKey())));
         flushPointsByFileId.clear();
+        epochsByFileId.clear();
         return flushes.build();
     }
 
@@ -53,7 +57,8 @@ public final class WriteStatistics {
         sampledBytes = writtenBytes;
     }
 
-    void recordFlush(long fileId, long flushPoint, long durationNanos) {
+    void recordFlush(long fileId, long epoch, long flushPoint, long durationNanos) {
+        epochsByFileId.put(fileId, epoch);
         flushPointsByFileId.put(fileId, flushPoint);
         flushObserver.accept(durationNanos);
     }

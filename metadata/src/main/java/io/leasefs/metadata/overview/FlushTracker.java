@@ -21,8 +21,10 @@ public final class FlushTracker implements StateListener {
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int MAX_RECOVERED_FILE_COUNT = 100_000;
+    private static final long UNKNOWN_EPOCH = 0;
 
-    record Flush(long nanoTime, long flushPoint) {}
+    /** @param epoch the writer's lease epoch, or {@link #UNKNOWN_EPOCH} */
+    record Flush(long nanoTime, long flushPoint, long epoch) {}
 
     /** The last flush, and two earlier ones for the rate. */
     record History(Flush last, Flush windowStart, Flush previousWindowStart) {
@@ -59,7 +61,7 @@ public final class FlushTracker implements StateListener {
         this.loop = loop;
         this.namespace = state.getNamespace();
         startTimeMillis = loop.getWallClockMillis();
-        var unknownFlush = new Flush(loop.getNanoTime(), -1);
+        var unknownFlush = new Flush(loop.getNanoTime(), -1, UNKNOWN_EPOCH);
         unknownHistory = new History(unknownFlush, unknownFlush, unknownFlush);
         for (long fileId : state.getOpenFiles().listAllFileIds()) {
             historiesByFileId.put(fileId, unknownHistory);
@@ -71,14 +73,21 @@ public final class FlushTracker implements StateListener {
         long nanoTime = loop.getNanoTime();
         for (int index = 0; index < Math.min(flushes.getFileIdsCount(), flushes.getFlushPointsCount()); index++) {
             long fileId = flushes.getFileIds(index);
-            var flush = new Flush(nanoTime, flushes.getFlushPoints(index));
+            long epoch = index < flushes.getEpochsCount() ? flushes.getEpochs(index) : UNKNOWN_EPOCH;
+            // A late heartbeat may name bytes that the close of an earlier epoch has cut off.
+            if (!(namespace.findInode(fileId) instanceof FileInode file)
+                    || !file.isOpen()
+                    || (epoch != UNKNOWN_EPOCH && epoch < getWriterEpoch(file))) {
+                continue;
+            }
+            var flush = new Flush(nanoTime, flushes.getFlushPoints(index), epoch);
             History history = historiesByFileId.get(fileId);
             if (history != null && !history.isLowerBound()) {
                 // After a chunk switch, the heartbeats of two heads arrive in any order.
                 if (flush.flushPoint > history.last.flushPoint) {
                     historiesByFileId.put(fileId, history.addFlush(flush));
                 }
-            } else if (namespace.findInode(fileId) instanceof FileInode file && file.isOpen()) {
+            } else {
                 historiesByFileId.put(fileId, new History(flush, flush, flush));
             }
         }
@@ -105,10 +114,15 @@ public final class FlushTracker implements StateListener {
         return historiesByRecoveredFileId.getIfPresent(fileId);
     }
 
-    /** Returns the greatest flush point of an open file that a head has reported as committed, or 0. */
-    public long getCommittedFlushPoint(long fileId) {
-        History history = historiesByFileId.get(fileId);
-        return history == null ? 0 : Math.max(0, history.last.flushPoint);
+    /** Returns the greatest flush point that a head has reported as committed for the last writer of an open file, or 0. */
+    public long getCommittedFlushPoint(FileInode file) {
+        History history = historiesByFileId.get(file.id());
+        return history == null || history.last.epoch != getWriterEpoch(file) ? 0 : history.last.flushPoint;
+    }
+
+    /** Matches no heartbeat of a restored file, because those may be about chunks that the backup lacks. */
+    private static long getWriterEpoch(FileInode file) {
+        return file.isRecovering() ? file.epoch() - 1 : file.epoch();
     }
 
     /** Returns null if the file has not flushed since it was opened. */

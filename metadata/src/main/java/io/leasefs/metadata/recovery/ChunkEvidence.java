@@ -24,6 +24,10 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         return streamReplicas().count();
     }
 
+    boolean hasContinuousReplica() {
+        return streamReplicas().anyMatch(FenceResult::getIsContinuous);
+    }
+
     boolean hasReplica() {
         return streamReplicas().findAny().isPresent();
     }
@@ -51,7 +55,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
      * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three.
      */
     boolean isEndProven() {
-        if (streamReplicas().anyMatch(FenceResult::getIsContinuous)) {
+        if (hasContinuousReplica()) {
             return true;
         }
         long endOffset = mergeExtents().getEndOffset();

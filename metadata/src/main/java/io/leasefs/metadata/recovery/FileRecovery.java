@@ -130,7 +130,7 @@ final class FileRecovery {
             return;
         }
         List<ChunkEvidence> evidence = listEvidence();
-        decision = RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, false);
+        decision = decideRecovery(evidence);
         if (decision instanceof CloseFile closeFile && replicateExtents(closeFile, evidence, copies, onCopyEnd)) {
             proposeFinish(closeFile, false, _ -> {});
         } else {
@@ -138,12 +138,35 @@ final class FileRecovery {
         }
     }
 
+    private RecoveryDecision decideRecovery(List<ChunkEvidence> evidence) {
+        RecoveryDecision result =
+                RecoveryDecision.decideRecovery(file.extents().getLength(), file.flushPoint(), evidence, false);
+        long minLength = findMinLength(evidence);
+        return result instanceof CloseFile closeFile && closeFile.length() < minLength
+                ? new BytesMissing(closeFile.length(), minLength)
+                : result;
+    }
+
+    /**
+     * Returns a flush point that is known without the replicas. A head's heartbeat reveals a rollback of all members, which
+     * is possible only without a continuous one.
+     */
+    private long findMinLength(List<ChunkEvidence> evidence) {
+        return evidence.stream().allMatch(ChunkEvidence::hasContinuousReplica)
+                ? file.flushPoint()
+                : getCommittedFlushPoint();
+    }
+
+    private long getCommittedFlushPoint() {
+        return Math.max(file.flushPoint(), flushes.getCommittedFlushPoint(file));
+    }
+
     /** Starts the copies that the close needs, and returns whether it needs none. */
     private boolean replicateExtents(
             CloseFile closeFile, List<ChunkEvidence> evidence, @Nullable CopyScheduler copies, Runnable onCopyEnd) {
         long replicatedEnd = evidence.stream()
                 .mapToLong(ChunkEvidence::findReplicatedEnd)
-                .reduce(Math.max(file.flushPoint(), flushes.getCommittedFlushPoint(file.id())), Math::max);
+                .reduce(getCommittedFlushPoint(), Math::max);
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
@@ -201,7 +224,7 @@ final class FileRecovery {
                 .setAvailableLength(closeFile == null ? 0 : closeFile.length())
                 .setKnownFlushPoint(evidence.stream()
                         .mapToLong(ChunkEvidence::findMaxFlushPoint)
-                        .reduce(file.flushPoint(), Math::max))
+                        .reduce(findMinLength(evidence), Math::max))
                 .setCause(describeWait(path).getCause())
                 .setRefusal(Strings.nullToEmpty(loss.findRefusal(chunksByIndex.values(), evidence, isViewComplete)))
                 .build();

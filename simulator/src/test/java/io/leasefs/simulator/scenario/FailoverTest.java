@@ -26,6 +26,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -43,6 +44,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends ScenarioFixture {
+    @Test
+    @ExpectedFailure("An idle writer loses its lease if it needs over a lease timeout to reach a new leader")
+    void keepsLeaseOfIdleWriterThatReconnectsSlowly() throws IOException {
+        Recording recording = startRecording(1000);
+        for (SimulatedMetadataServer follower : listFollowers()) {
+            network.holdMessages(matchSource(recording.getClient()).and(matchDestination(follower)));
+        }
+
+        cluster.crashLeader();
+        cluster.runFor(SETTINGS.leaseTimeout().multipliedBy(2));
+
+        assertThat(recording.getFile().lease()).isNotNull();
+    }
+
     @Test
     void refusesDelayedDeleteOfDeposedLeader() throws IOException {
         ChunkId chunkId = writeFile(PATH, 1000).getChunkId(0);

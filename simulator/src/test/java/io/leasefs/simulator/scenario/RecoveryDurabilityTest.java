@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -20,7 +21,9 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
@@ -411,6 +414,70 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     }
 
     @Test
+    void waitsForOperatorIfAllMembersAreRolledBackBelowAReportedFlush() throws IOException {
+        Recording recording = crashAndRollBackAllMembers();
+        cluster.crashLeader();
+        recording.getPipeline().forEach(SimulatedNode::startProcess);
+
+        CompletableFuture<Long> recovery = startRecovery();
+        runForSeconds(10);
+
+        assertThat(recovery).isNotDone();
+        assertThat(listAlertKinds()).contains("recovery_data_missing");
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(cluster.waitForResult(recovery)).isEqualTo(1000);
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A rollback of all three replicas of an open chunk raises no alert if all metadata servers restart too")
+    void reportsRollbackOfAllMembersAfterRestartOfAllMetadataServers() throws IOException {
+        crashAndRollBackAllMembers();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+        cluster.getServers().forEach(SimulatedNode::startProcess);
+
+        var _ = startRecovery();
+        runForSeconds(15);
+        List<String> alertKinds = listAlertKinds();
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(alertKinds).contains("recovery_data_missing");
+    }
+
+    @Test
+    void lateHeartbeatOfAnEarlierWriterDelaysNoRecovery() throws IOException {
+        Recording recording = startRecording(1000);
+        SimulatedChunkServer head = recording.getPipeline().getFirst();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
+                .skip(1)
+                .map(ScenarioFixture::getDisk)
+                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
+        MessageRule heldReports =
+                network.holdMessages(matchSource(head).and(Envelope.matchMessage(ReportMessage.class, _ -> true)));
+        recording.flushBytes(1000);
+        runForSeconds(1);
+        recording.getClient().crashProcess();
+        pipeline.stream().skip(1).forEach(SimulatedNode::crashProcess);
+        snapshots.forEach(SimulatedDisk::restoreSnapshot);
+        pipeline.stream().skip(1).forEach(SimulatedNode::startProcess);
+        var _ = startRecovery();
+        runForSeconds(5);
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        SimulatedClient writerClient = cluster.createClient();
+        writerClient.appendFile(PATH).writeAndFlush(cluster.generateBytes(100));
+        heldReports.removeRule();
+        runForSeconds(2);
+
+        writerClient.crashProcess();
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(1100);
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+    }
+
+    @Test
     void asksAgainWhenDiskThatWasTakenForBlankReturns() throws IOException {
         startCluster(2);
         Recording recording = startRecordingInSmallFlushes();
@@ -556,6 +623,21 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         // The head of the first chunk reports the commit, so the recovery needs no third holder of the second.
         runForSeconds(1);
         return new OverlappingFlush(survivor, tailAppend);
+    }
+
+    /** Flushes 1,000 bytes twice, crashes the writer and its pipeline, and removes the second flush from every disk. */
+    private Recording crashAndRollBackAllMembers() throws IOException {
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
+                .map(ScenarioFixture::getDisk)
+                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
+        recording.flushBytes(1000);
+        runForSeconds(1);
+        recording.getClient().crashProcess();
+        pipeline.forEach(SimulatedNode::crashProcess);
+        snapshots.forEach(SimulatedDisk::restoreSnapshot);
+        return recording;
     }
 
     /** Crashes the writer, the tail and the leader, so that the next leader's view is incomplete. */

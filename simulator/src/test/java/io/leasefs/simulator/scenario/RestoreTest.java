@@ -18,6 +18,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
@@ -102,6 +103,20 @@ class RestoreTest {
         runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
         runForSeconds(20);
         holders.forEach(SimulatedNode::startProcess);
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    @ExpectedFailure("A restore does not recover the chunks that were added to a file after the backup")
+    void recoversChunksThatWereAddedAfterTheBackup() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(10 * CHUNK_BYTES);
+        writer.closeFile();
+
+        restoreBackup(backup);
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
