@@ -178,7 +178,8 @@ final class DiskReads {
         }
         int endIndex = startIndex;
         while (endIndex < packets.writerIndex()
-                && Packets.getStartOffset(packets, endIndex) < read.getEndOffset()
+                && (Packets.getStartOffset(packets, endIndex) < read.getEndOffset()
+                        || Packets.getEndOffset(packets, endIndex) == read.getEndOffset())
                 && endIndex + Packets.getPacketLength(packets, endIndex) - startIndex
                         <= Protocols.MAX_MESSAGE_PAYLOAD_BYTES) {
             endIndex += Packets.getPacketLength(packets, endIndex);

@@ -292,7 +292,7 @@ public final class ReplicaManager {
                 .build();
     }
 
-    /** A sealed replica holds every committed packet of its extent, as a continuous one does. */
+    /** A sealed replica holds every committed packet of its extent, as a continuous one does. After a read error the leader asks again. */
     private CompletableFuture<FenceResult> describeSealedReplica(SealedReplica replica, FenceResult absentResult) {
         return DiskTasks.submitTask(
                         volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
@@ -306,7 +306,9 @@ public final class ReplicaManager {
                         .build())
                 .exceptionally(error -> {
                     recordError(replica, DiskTasks.unwrapIoException(error));
-                    return absentResult;
+                    return absentResult.toBuilder()
+                            .setDamage(ReplicaDamage.newBuilder().setHasReadError(true))
+                            .build();
                 });
     }
 

@@ -23,7 +23,8 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
 
     /**
      * Returns consecutive verified packets, of which the first contains {@code offset}. They may cover only a prefix of
-     * the range, and fit in one message unless {@code length} exceeds {@code MAX_READ_BYTES}. Blocks. The caller releases the buffer.
+     * the range, and fit in one message unless {@code length} exceeds {@code MAX_READ_BYTES}. An empty packet directly
+     * after the range is included, because it may be the only record of a flush point. Blocks. The caller releases the buffer.
      *
      * @throws DamagedReplicaException if the first packet is damaged or unreadable
      * @throws io.leasefs.protocol.error.LeaseFsException with {@code REPLICA_UNAVAILABLE} if {@code offset} is

@@ -116,7 +116,8 @@ final class CopyJob implements ReadListener, AppendListener {
         }
         int endIndex = startIndex;
         while (endIndex < buffer.writerIndex()
-                && nextOffset < extent.getEndOffset()
+                && (nextOffset < extent.getEndOffset()
+                        || (!isFencedCopy() && Packets.getPayloadLength(buffer, endIndex) == 0))
                 && copiedPackets.addPacket(buffer, endIndex)) {
             nextOffset = Packets.getEndOffset(buffer, endIndex);
             endIndex += Packets.getPacketLength(buffer, endIndex);
@@ -189,7 +190,7 @@ final class CopyJob implements ReadListener, AppendListener {
         copier.readPool.readPackets(source.getEndpoint().getAddress(), request, this);
     }
 
-    /** A read omits empty packets at the ends of its range, and a later recovery needs the last flush point. */
+    /** A read may omit empty packets at the ends of its range, and a later recovery needs the last flush point. */
     private void appendFlushPacket() {
         ByteBuf packet = copier.allocator.buffer(Packets.HEADER_BYTES).writerIndex(Packets.HEADER_BYTES);
         Packets.setHeader(packet, 0, command.getFileId(), nextOffset, 0, true);

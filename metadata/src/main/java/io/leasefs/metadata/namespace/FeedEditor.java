@@ -263,6 +263,13 @@ final class FeedEditor implements StateListener {
         return isVersion5() && feed.getOwnerGeneration() < idAllocator.getGeneration() && !hasWriter(feed);
     }
 
+    /** Earlier log formats record no owner's generation, so their feeds would all look as after a restore. */
+    void confirmOwners() {
+        List.copyOf(feeds.getFeeds())
+                .forEach(feed ->
+                        feeds.putFeed(recordOwnerChange(feed.toBuilder()).build()));
+    }
+
     private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
         return isVersion5() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
     }

@@ -39,6 +39,11 @@ public record FileInode(
         return lease != null && lease.isRevoked();
     }
 
+    /** Returns whether a raise of the generation started this file's recovery. Otherwise the previous epoch is a lease grant of the same generation. */
+    public boolean isRestored() {
+        return isRecovering() && IdAllocator.getEpochGeneration(epoch - 1) < IdAllocator.getEpochGeneration(epoch);
+    }
+
     /** Returns the open chunks in index order. */
     public List<AddChunk> getOpenChunks() {
         return lease == null ? List.of() : lease.openChunks();

@@ -236,7 +236,11 @@ public final class MetadataState {
             throw new IOException("log entry %d has format version %d, expected %d to %d"
                     .formatted(index, version, LogFormat.VERSION_3, LogFormat.CURRENT_VERSION));
         }
+        boolean startsVersion5 = getLogFormatVersion() < LogFormat.VERSION_5 && version >= LogFormat.VERSION_5;
         namespace.raiseLogFormatVersion(version);
+        if (startsVersion5 && idAllocator.getGeneration() > 0) {
+            feedEditor.confirmOwners();
+        }
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());

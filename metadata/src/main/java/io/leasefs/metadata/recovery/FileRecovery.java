@@ -66,7 +66,7 @@ final class FileRecovery {
         this.flushes = flushes;
         this.scope = scope;
         this.file = file;
-        this.restoredChunks = RestoredChunks.isRestored(file) ? restoredChunks : null;
+        this.restoredChunks = file.isRestored() ? restoredChunks : null;
         loss = new AcceptedLoss(scope, file);
         startNanos = scope.getNanos() + (this.restoredChunks == null ? 0 : RESTORE_DELAY_NANOS);
     }

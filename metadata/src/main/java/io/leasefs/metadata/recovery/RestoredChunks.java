@@ -34,11 +34,6 @@ final class RestoredChunks {
         this.scope = scope;
     }
 
-    /** Returns whether a raise of the generation started the recovery of {@code file}. Otherwise the previous epoch is a lease grant of the same generation. */
-    static boolean isRestored(FileInode file) {
-        return getEpochGeneration(file.epoch() - 1) < getEpochGeneration(file.epoch());
-    }
-
     /**
      * Recovers from the sealed replicas once any is reported, and from the pipeline until then.
      *

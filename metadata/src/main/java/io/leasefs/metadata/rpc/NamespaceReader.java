@@ -8,6 +8,7 @@ import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
@@ -135,7 +136,7 @@ final class NamespaceReader {
         OpenChunk.Builder openChunk = OpenChunk.newBuilder()
                 .setChunkIndex(chunk.getChunkIndex())
                 .setPipelineId(chunk.getPipelineId())
-                .setVersion(file.isRecovering() ? file.epoch() - 1 : file.epoch());
+                .setVersion(getOpenChunkVersion(file));
         for (long storageId : chunk.getMemberStorageIdsList()) {
             ChunkServerRecord server = state.getChunkServers().findServer(storageId);
             openChunk.addMembers(ServerEndpoint.newBuilder()
@@ -144,6 +145,16 @@ final class NamespaceReader {
                     .setAddress(server == null ? "" : server.getAddress()));
         }
         return openChunk.build();
+    }
+
+    /** A restore skips the generations of earlier restores, whose writers may have reused a chunk's index. */
+    private long getOpenChunkVersion(FileInode file) {
+        if (!file.isRecovering()) {
+            return file.epoch();
+        }
+        return file.isRestored()
+                ? ((state.getIdAllocator().getPreviousGeneration() + 1L) << ChunkVersions.GENERATION_SHIFT) - 1
+                : file.epoch() - 1;
     }
 
     private InodeStatus describeInode(Inode inode, boolean includeHealth) {

@@ -36,7 +36,7 @@ class FeedEditorTest {
     private static final long PRIMARY_ID = 1;
     private static final long STANDBY_ID = 2;
 
-    private final StateDriver driver = new StateDriver();
+    private StateDriver driver = new StateDriver();
 
     FeedEditorTest() throws IOException {}
 
@@ -155,6 +155,19 @@ class FeedEditorTest {
 
         assertThat(claimFeed(Mode.RESUME, STANDBY_ID).hasFailure()).isFalse();
         driver.reloadState();
+        assertThat(claimFeed(Mode.RESUME, PRIMARY_ID).getFailure().getCode()).isEqualTo(ErrorCode.LEASE_LOST);
+    }
+
+    @Test
+    void upgradeOfRestoredClusterKeepsOwner() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_4);
+        driver.applyEdit(Edit.newBuilder().setRaiseGeneration(7));
+        driver.openSession();
+        claimFeed(Mode.START, PRIMARY_ID);
+        claimFeed(Mode.TAKE_OVER, STANDBY_ID);
+
+        driver.setFormatVersion(LogFormat.VERSION_5);
+
         assertThat(claimFeed(Mode.RESUME, PRIMARY_ID).getFailure().getCode()).isEqualTo(ErrorCode.LEASE_LOST);
     }
 

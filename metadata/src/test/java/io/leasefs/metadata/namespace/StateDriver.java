@@ -22,7 +22,7 @@ import java.util.List;
 
 /** Applies edits to a state, one per log entry, on behalf of one session. */
 public final class StateDriver {
-    private final int formatVersion;
+    private int formatVersion;
     private MetadataState state = MetadataState.createEmpty();
     private long sessionId;
     private long nextRequestId = 1;
@@ -34,6 +34,10 @@ public final class StateDriver {
     StateDriver(int formatVersion) throws IOException {
         this.formatVersion = formatVersion;
         openSession();
+    }
+
+    void setFormatVersion(int formatVersion) {
+        this.formatVersion = formatVersion;
     }
 
     public MetadataState getState() {

@@ -17,17 +17,15 @@ class RestoredChunksTest {
     void onlyFilesThatWereOpenAtTheRaiseCountAsRestored() throws IOException {
         var driver = new StateDriver();
         driver.createFile("/open", 1);
-        assertThat(RestoredChunks.isRestored(createRecoveringFile(driver, "/recovering")))
-                .isFalse();
+        assertThat(createRecoveringFile(driver, "/recovering").isRestored()).isFalse();
 
         driver.applyEdit(Edit.newBuilder().setRaiseGeneration(2));
         driver.reloadState();
         driver.openSession();
 
-        assertThat(RestoredChunks.isRestored(driver.getFile("/open"))).isTrue();
-        assertThat(RestoredChunks.isRestored(driver.getFile("/recovering"))).isTrue();
-        assertThat(RestoredChunks.isRestored(createRecoveringFile(driver, "/new")))
-                .isFalse();
+        assertThat(driver.getFile("/open").isRestored()).isTrue();
+        assertThat(driver.getFile("/recovering").isRestored()).isTrue();
+        assertThat(createRecoveringFile(driver, "/new").isRestored()).isFalse();
     }
 
     @Test

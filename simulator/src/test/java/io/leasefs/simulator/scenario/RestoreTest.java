@@ -12,9 +12,14 @@ import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ListChunks;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
@@ -37,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +125,65 @@ class RestoreTest {
         restoreBackup(backup);
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void asksAgainForSealedReplicasAfterReadErrors() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        runForSeconds(5);
+        listDisks(0).forEach(disk -> disk.setOpenFault(_ -> new ResourceLimitException("too many open files")));
+
+        cluster.restoreBackup(backup);
+        runForSeconds(10);
+        listDisks(0).forEach(disk -> disk.setOpenFault(_ -> null));
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void listsOpenChunkWithItsWritersGenerationAfterSecondRestore() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        restoreBackup(backup);
+
+        cluster.restoreBackup(backup);
+        cluster.waitUntil(() -> cluster.getCommittedState().getIdAllocator().getGeneration() == 2);
+        runForSeconds(1);
+
+        ChunkList chunks = cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                        .sendRequest(MetadataRequest.newBuilder()
+                                .setListChunks(ListChunks.newBuilder().setPath(PATH))))
+                .getChunkList();
+        assertThat(chunks.getOpenChunksList())
+                .extracting(chunk -> ChunkVersions.getGeneration(chunk.getVersion()))
+                .containsOnly(0);
+    }
+
+    /** A client that lacks memory sends its unfinished batches, so the next flush has a packet of its own. */
+    @ParameterizedTest
+    @CsvSource({"1000, false", "40000, false", "1000, true"})
+    void keepsFlushThatAnEmptyPacketMarked(int byteCount, boolean isMoved) throws IOException {
+        startCluster(1, OPTIONS);
+        writerClient = cluster.createClient(config -> config.withClientBufferBytes(1));
+        writer = writerClient.createFile(PATH);
+        writeBytes(byteCount);
+        writerClient.writeFile("/other", cluster.generateBytes(1000));
+        writer.flushBytes();
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        if (isMoved) {
+            client = cluster.createClient();
+            replaceHolders(new ChunkId(cluster.getFile(PATH).id(), 0));
+        }
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
     }
 
     @Test

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, sparse map from file offsets to positions in the stored packets of a replica. It has an entry for the first packet, and
- * for each packet that starts at least {@link #ENTRY_SPACING_BYTES} after the previous entry.
+ * for each nonempty packet that starts at least {@link #ENTRY_SPACING_BYTES} after the previous entry. An empty packet is
+ * thus in the range of the bytes before it.
  *
  * @param extent the offsets that the replica serves
  * @param packetBytes the position after the last packet

@@ -20,7 +20,8 @@ final class PacketIndexBuilder {
             return false;
         }
         if (positions.isEmpty()
-                || packetBytes - positions.getLong(positions.size() - 1) >= PacketIndex.ENTRY_SPACING_BYTES) {
+                || (packetBytes - positions.getLong(positions.size() - 1) >= PacketIndex.ENTRY_SPACING_BYTES
+                        && Packets.getPayloadLength(buffer, index) > 0)) {
             offsets.add(Packets.getStartOffset(buffer, index));
             positions.add(packetBytes);
         }

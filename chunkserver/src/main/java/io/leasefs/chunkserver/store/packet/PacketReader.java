@@ -80,13 +80,17 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
-        while (nextOffset < endOffset
+        while ((nextOffset < endOffset || isEmptyPacket(buffer, endIndex))
                 && isIntact(buffer, endIndex, chunkId)
                 && Packets.getStartOffset(buffer, endIndex) == nextOffset) {
             nextOffset = Packets.getEndOffset(buffer, endIndex);
             endIndex += Packets.getPacketLength(buffer, endIndex);
         }
         return buffer.slice(startIndex, endIndex - startIndex);
+    }
+
+    private static boolean isEmptyPacket(ByteBuf buffer, int index) {
+        return buffer.writerIndex() - index >= Packets.HEADER_BYTES && Packets.getPayloadLength(buffer, index) == 0;
     }
 
     @Override
