@@ -15,4 +15,4 @@ issued is evidence too. A deposed leader sees the same evidence, so it is logged
 **Limit.** The loss stays hidden if the old log issues all lost ids and epochs again, and the leader then changes, all before any chunk server connects.
 Closing that needs either a refusal of all edits without a chunk server, or a logged mark per term.
 
-**Test.** `MetadataLossTest.detectsLossThatTheCurrentLogPositionDoesNotShow`.
+**Test.** `MetadataLossTest.detectsLossThatTheCurrentLogPositionDoesNotShow` and `deposedLeaderReportsNoLoss`.

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,10 +138,19 @@ public final class ServerMonitor {
                 absentServers.stream().map(ChunkServerRecord::getName).toList();
         status.getStorageBuilder().setIsViewComplete(isViewComplete);
         String remedy = "Restore those servers, or run `leasefs admin declare-dead` to replace their replicas now.";
-        if (!isViewComplete && !awaitedNames.isEmpty()) {
+        // A server in maintenance is never absent, but a new leader lacks its report all the same.
+        List<String> unreportedNames = isViewComplete
+                ? List.of()
+                : registrations.getServers().stream()
+                        .filter(server -> server.hasMaintenance() && getState(server) == ChunkServerStatus.State.SILENT)
+                        .map(ChunkServerRecord::getName)
+                        .toList();
+        if (!isViewComplete && !(awaitedNames.isEmpty() && unreportedNames.isEmpty())) {
             status.addAlerts(createAlert(
                     "view_incomplete",
-                    "Deletion and re-replication wait for the reports of " + joinNames(awaitedNames) + ".",
+                    "Deletion and re-replication wait for the reports of "
+                            + joinNames(Stream.concat(awaitedNames.stream(), unreportedNames.stream())
+                                    .toList()) + ".",
                     remedy));
         }
         if (scope.getNanos() < holdEndNanos && !awaitedNames.isEmpty()) {

@@ -90,11 +90,12 @@ final class CopyPlanner {
     }
 
     /**
-     * Tries to copy a sealed chunk whose holders are all silent but one.
+     * Tries to copy a sealed chunk whose holders are all silent or lost but one.
      *
+     * @param hasLostReplica false if a missing replica may only be unreported
      * @return whether the chunk is in that state, and the view and the other servers allow a copy
      */
-    boolean copyLastResponsiveReplica(ChunkId chunkId, CopyAttempts attempts) {
+    boolean copyLastResponsiveReplica(ChunkId chunkId, boolean hasLostReplica, CopyAttempts attempts) {
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         if (file == null || !isViewComplete.getAsBoolean()) {
             return false;
@@ -104,7 +105,8 @@ final class CopyPlanner {
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
         chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
         holders.addAll(chunk.drainingHolders);
-        if (!holders.removeIf(holder -> !holder.isResponsive())
+        boolean hasSilentHolder = holders.removeIf(holder -> !holder.isResponsive());
+        if (!(hasSilentHolder || hasLostReplica)
                 || holders.size() != 1
                 || !scope.directory()
                         .getPlacer()

@@ -9,8 +9,10 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +25,7 @@ import java.util.function.Consumer;
 final class DelayedCloses {
     private static final long MAX_DELAY_NANOS = 10_000_000_000L;
     private static final int MAX_DELAYED_COUNT = 1024;
+    private static final int MAX_REMOVAL_COUNT = 1 << 16;
 
     /** Bounds the work per close. Only the last chunks of a file are checked. */
     private static final int MAX_CHECKED_CHUNKS = Protocols.MAX_OPEN_CHUNKS;
@@ -35,6 +38,9 @@ final class DelayedCloses {
 
     private final LeaderScope scope;
     private final CopyPlanner copyPlanner;
+    /** The chunks of open files of which a replica was most recently reported as removed. */
+    private final SequencedSet<ChunkId> reducedChunkIds = new LinkedHashSet<>();
+
     private List<DelayedClose> closes = new ArrayList<>();
 
     DelayedCloses(LeaderScope scope, CopyPlanner copyPlanner) {
@@ -56,6 +62,16 @@ final class DelayedCloses {
         advanceClose(new DelayedClose(attemptsByChunk, scope.getNanos() + MAX_DELAY_NANOS, response, callback));
     }
 
+    void onReplicaRemoved(ChunkId chunkId) {
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        if (file != null
+                && file.isOpen()
+                && reducedChunkIds.add(chunkId)
+                && reducedChunkIds.size() > MAX_REMOVAL_COUNT) {
+            reducedChunkIds.removeFirst();
+        }
+    }
+
     void advanceCloses() {
         takeCloses().forEach(this::advanceClose);
     }
@@ -74,7 +90,8 @@ final class DelayedCloses {
     private void advanceClose(DelayedClose close) {
         close.attemptsByChunk()
                 .entrySet()
-                .removeIf(entry -> !copyPlanner.copyLastResponsiveReplica(entry.getKey(), entry.getValue()));
+                .removeIf(entry -> !copyPlanner.copyLastResponsiveReplica(
+                        entry.getKey(), reducedChunkIds.contains(entry.getKey()), entry.getValue()));
         if (close.attemptsByChunk().isEmpty() || scope.getNanos() >= close.deadlineNanos()) {
             close.callback().accept(close.response());
         } else {

@@ -116,6 +116,9 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                 return;
             }
         }
+        if (state == ReplicaState.REMOVED) {
+            delayedCloses.onReplicaRemoved(chunkId);
+        }
         markChanged(chunkId);
     }
 

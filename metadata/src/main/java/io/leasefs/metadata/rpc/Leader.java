@@ -150,12 +150,14 @@ public final class Leader implements LeaderContext {
     }
 
     private void runPeriodicWork() {
-        if (!mayLackEdits()) {
-            sessionMonitor.expireSessions();
-            lifecycle.runPeriodicWork();
-            reclaimInodes();
-        } else {
+        if (mayLackEdits()) {
             sessionMonitor.renewAllSessions();
+        } else {
+            if (storage.getLeader().isLogConfirmed()) {
+                sessionMonitor.expireSessions();
+                lifecycle.runPeriodicWork();
+            }
+            reclaimInodes();
         }
         storage.getLeader().runPeriodicWork();
     }

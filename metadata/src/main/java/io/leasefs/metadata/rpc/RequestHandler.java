@@ -9,6 +9,7 @@ import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.recovery.DelayedDeletes;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
@@ -197,8 +198,8 @@ final class RequestHandler {
         sessionMonitor.renewSession(request.getSessionId());
         editBatcher.proposeEdit(
                 Edit.newBuilder().setClientEdit(request).build(),
-                request.hasClose()
-                        ? response -> answerClose(request.getClose().getLease(), response, callback)
+                DelayedDeletes.mayDeleteFile(request)
+                        ? response -> answerAfterFences(request, response, callback)
                         : callback);
     }
 
@@ -220,6 +221,23 @@ final class RequestHandler {
     private static MetadataResponse runRead(Read read) {
         return Responses.computeResponse(
                 () -> read.fillResponse(MetadataResponse.newBuilder()).build());
+    }
+
+    private void answerAfterFences(
+            EditRequest request, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        StorageLeader storageLeader = storage.findLeader();
+        if (storageLeader == null || response.hasFailure()) {
+            callback.accept(response);
+        } else {
+            storageLeader
+                    .getDelayedDeletes()
+                    .answerEdit(
+                            request,
+                            response,
+                            request.hasClose()
+                                    ? result -> answerClose(request.getClose().getLease(), result, callback)
+                                    : callback);
+        }
     }
 
     /** The response to an edit may arrive after the term has ended. */

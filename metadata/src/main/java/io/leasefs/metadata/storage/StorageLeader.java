@@ -7,6 +7,7 @@ import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.overview.FlushTracker;
+import io.leasefs.metadata.recovery.DelayedDeletes;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.repair.RepairManager;
@@ -42,6 +43,7 @@ public final class StorageLeader implements ReportListener {
     private final CopyScheduler copies;
     private final RepairManager repair;
     private final RecoveryManager recoveries;
+    private final DelayedDeletes delayedDeletes;
     private final MetadataLossGuard lossGuard;
     private final LostEditDetector lostEdits;
     private final RestoreMonitor restoreMonitor;
@@ -51,6 +53,7 @@ public final class StorageLeader implements ReportListener {
     private final PeerLinkMonitor peerLinks;
     private final PositionAnnouncer announcer;
     private final OpenChunkMonitor openChunks;
+    private boolean hasConfirmation;
 
     StorageLeader(
             LeaderContext context,
@@ -81,6 +84,7 @@ public final class StorageLeader implements ReportListener {
         copies = new CopyScheduler(scope);
         repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, flushes);
+        delayedDeletes = new DelayedDeletes(scope);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());
         lostEdits = new LostEditDetector(scope, (description, generation) -> {
             lossGuard.recordEvidence(generation, description);
@@ -111,6 +115,10 @@ public final class StorageLeader implements ReportListener {
         return repair;
     }
 
+    public DelayedDeletes getDelayedDeletes() {
+        return delayedDeletes;
+    }
+
     int getGeneration() {
         return scope.term().getGeneration();
     }
@@ -120,12 +128,21 @@ public final class StorageLeader implements ReportListener {
         return lossGuard.findRefusal();
     }
 
+    /**
+     * Returns whether a chunk server has accepted this term, or none is registered. Until then the log may be an old copy,
+     * and an expiry could discard a file that the lost edits have published, restored or put on hold.
+     */
+    public boolean isLogConfirmed() {
+        return hasConfirmation || scope.state().getChunkServers().getServers().isEmpty();
+    }
+
     /** Ends all commands and edits of this term. Idempotent. */
     void stopWork() {
         scope.commands().close();
         sweeper.setListener(null);
         repair.close();
         recoveries.close();
+        delayedDeletes.close();
         openChunks.close();
     }
 
@@ -136,6 +153,9 @@ public final class StorageLeader implements ReportListener {
             restoreMonitor.tryRaiseGeneration();
             return;
         }
+        hasConfirmation = hasConfirmation
+                || scope.directory().getServers().stream()
+                        .anyMatch(server -> server.getStream().hasAcceptedTerm(scope.term()));
         boolean wasViewComplete = monitor.isViewComplete();
         monitor.checkServers();
         peerLinks.runPeriodicWork();
@@ -152,11 +172,13 @@ public final class StorageLeader implements ReportListener {
         copies.expireCopies();
         copies.updateWindow();
         recoveries.runPeriodicWork();
+        delayedDeletes.sendDueAnswers();
         repair.runPeriodicWork();
     }
 
     void onFileChanged(FileInode before, @Nullable FileInode after) {
         recoveries.onFileChanged(before.id(), after);
+        delayedDeletes.onFileChanged(before, after);
         if (after == null) {
             repair.onDeletedFileFound(before.id());
             return;
@@ -271,6 +293,7 @@ public final class StorageLeader implements ReportListener {
     @Override
     public void onFenceResults(ReportStream stream, FenceResults results) {
         recoveries.onFenceResults(stream, results);
+        delayedDeletes.onFenceResults(results);
     }
 
     @Override

@@ -83,6 +83,41 @@ final class TrashTest extends LifecycleFixture {
         assertThat(client.readFile("/tree/z/live.ts")).isEqualTo(bytes);
     }
 
+    /** Only a chunk server can show that the leader has started from an old directory. */
+    @Test
+    void newLeaderDiscardsNothingBeforeAChunkServerHasConfirmedItsLog() throws IOException {
+        writeFile("/a");
+        deletePath("/a");
+        SimulatedClient uploader = cluster.createClient();
+        cluster.waitForResult(
+                uploader.getAsyncClient().createFile("/b", CreateOptions.DEFAULT.withPublishOnClose(true)));
+        uploader.crashProcess();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.runFor(TRASH_PERIOD.multipliedBy(2));
+
+        assertThat(listTrash("/")).hasSize(1);
+        assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
+                .isOne();
+        cluster.getChunkServers().forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofMinutes(1));
+        assertThat(listTrash("/")).isEmpty();
+        assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
+                .isZero();
+    }
+
+    @Test
+    void permanentDeleteOfLargeTreeFencesItsWriterBeforeItReturns() throws IOException {
+        createEmptyFiles("/tree/a", 5000);
+        SimulatedClient.BlockingWriter writer = client.createFile("/tree/z/live.ts");
+        writer.writeAndFlush(cluster.generateBytes(1000));
+
+        cluster.waitForResult(asyncClient.deletePathPermanently("/tree", true));
+
+        assertThatThrownBy(() -> writer.writeAndFlush(cluster.generateBytes(1))).isInstanceOf(LeaseLostException.class);
+    }
+
     @Test
     void repairsChunksInTheTrash() throws IOException {
         byte[] bytes = writeFile("/a");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
@@ -73,6 +74,18 @@ class MaintenanceTest extends ScenarioFixture {
         runForSeconds(2 * DEAD_SECONDS);
 
         assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0))).hasSize(2);
+    }
+
+    @Test
+    void reportsIncompleteViewAfterFailoverDuringMaintenance() throws IOException {
+        String domain = cluster.getChunkServers().getFirst().getFailureDomain();
+        startMaintenance(domain, 600);
+        listServers(domain).forEach(SimulatedNode::crashProcess);
+
+        cluster.crashLeader();
+        runForSeconds(15);
+
+        assertThat(getLeaderStatus().getAlertsList()).extracting(Alert::getKind).contains("view_incomplete");
     }
 
     @Test

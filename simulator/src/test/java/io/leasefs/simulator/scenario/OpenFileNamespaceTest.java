@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenFileNamespaceTest extends ScenarioFixture {
@@ -87,8 +88,28 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         assertWriterFailsAndFileStaysDeleted(recording);
     }
 
+    @ParameterizedTest
+    @CsvSource({PATH + ", true", PATH + ", false", "/feeds, true", "/feeds, false"})
+    void deleteWaitsForDelayedFences(String deletedPath, boolean isPermanent) throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+
+        CompletableFuture<Void> delete = isPermanent
+                ? client.getAsyncClient().deletePathPermanently(deletedPath, true)
+                : client.getAsyncClient().deletePath(deletedPath, true);
+        runForSeconds(1);
+
+        assertThat(delete).isNotDone();
+        heldFences.removeRule();
+        waitUntil(delete::isDone, 1);
+        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+        if (!isPermanent) {
+            cluster.waitForResult(client.getAsyncClient().restorePath(deletedPath, 0, deletedPath));
+        }
+    }
+
     @Test
-    @ExpectedFailure("the writer of a deleted file has flushes acknowledged until its chunks are fenced")
+    @ExpectedFailure("the writer of a deleted file has flushes acknowledged while the leader cannot reach its pipeline")
     void flushFailsOnceDeleteHasReturned() throws IOException {
         Recording recording = startRecording(1000);
         network.holdMessages(Messages.FENCE);

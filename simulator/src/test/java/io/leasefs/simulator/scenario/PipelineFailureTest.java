@@ -99,6 +99,29 @@ class PipelineFailureTest extends ScenarioFixture {
     }
 
     @Test
+    void restoresRedundancyBeforeCloseReturnsAfterTwoMembersLostTheirDisks() throws IOException {
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        MessageRule heldClose = network.holdMessages(matchEdit(EditRequest::hasClose));
+        CompletableFuture<Long> close = recording.startClose();
+        waitForMatch(heldClose);
+        List<SimulatedChunkServer> failedServers = pipeline.subList(0, 2);
+        failedServers.forEach(server -> getDisk(server).setFailed(true));
+        waitUntil(
+                () -> failedServers.stream()
+                        .allMatch(server -> server.getReportedReplicas().isEmpty()),
+                60);
+        cluster.runFor(Duration.ofMillis(100));
+        heldClose.removeRule();
+
+        cluster.waitForResult(close);
+
+        assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0)))
+                .anyMatch(server -> !pipeline.contains(server));
+        failedServers.forEach(server -> getDisk(server).setFailed(false));
+    }
+
+    @Test
     void closeReturnsOnOneSurvivingMemberIfNoServerCanStoreCopy() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3));
         Recording recording = startRecording(1000);

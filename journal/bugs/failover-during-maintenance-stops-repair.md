@@ -1,0 +1,13 @@
+# A failover during a maintenance stopped repair without an alert
+
+Known from the design of the maintenance mode, and shown in the simulator.
+
+**Cause.** A new leader deletes and copies nothing until every server that is not declared dead has reported, and a server in maintenance is not declared
+dead. `view_incomplete` named only the servers whose timeout was running, so the status did not show the wait.
+
+**Fix.** The alert names the silent servers in maintenance too.
+
+**What stays open.** Repair waits until the domain returns, the maintenance ends, or an operator runs `declare-dead`. A leader that repaired without those reports
+would break P6. One that declared the domain dead by itself would copy a whole rack, which the maintenance exists to prevent.
+
+**Tests.** `MaintenanceTest.reportsIncompleteViewAfterFailoverDuringMaintenance`, and the expected failure `repairsAfterFailoverDuringMaintenance`.
