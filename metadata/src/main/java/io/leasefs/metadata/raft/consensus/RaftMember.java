@@ -379,9 +379,13 @@ final class RaftMember implements AutoCloseable {
                 && response.getLastLogTerm() >= position.term() + MIN_OVERRIDE_TERM_STEP) {
             hasMissedAcceptedLoss = true;
         }
+        // A log that has lost entries uses their terms and indexes again, so even a longer one may lack those of this
+        // log.
         if (response.getHasLostEntries()
                 && !state.hasLostEntries()
-                && (response.getLastLogIndex() < position.index() || response.getLastLogTerm() < position.term())) {
+                && ((position.index() > 0 && !state.isIncomplete())
+                        || response.getLastLogIndex() < position.index()
+                        || response.getLastLogTerm() < position.term())) {
             gate.recordStalePeer(peer);
         } else {
             gate.recordResponse(peer, response);

@@ -138,7 +138,7 @@ final class VoteGate {
             return Optional.of(
                     Alerts.createAlert(
                             "vote_gate_closed",
-                            "metadata server %s does not vote: it has a newer log than %s, whose logs have lost entries"
+                            "metadata server %s does not vote: it may have a newer log than %s, whose logs have lost entries"
                                     .formatted(address, String.join(", ", stalePeers)),
                             "Stop the named servers, put their newest data directories back, and start them. `leasefs admin accept-metadata-loss` would discard this server's log instead."));
         }

@@ -231,8 +231,9 @@ class RolledBackMemberTest {
         }
     }
 
-    @Test
-    void newestDirectoriesCanBePutBackOneAtATime() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newestDirectoriesCanBePutBackOneAtATime(boolean isStaleLogLonger) throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             group.commitEntries(3);
             group.assertAcknowledgedEntriesEverywhere();
@@ -254,6 +255,11 @@ class RolledBackMemberTest {
                     "all members know of the loss",
                     () -> group.members.stream()
                             .allMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
+            if (isStaleLogLonger) {
+                for (int index = 0; index < 30; index++) {
+                    group.transferLeadership(group.members.get(index % 3));
+                }
+            }
 
             for (int index = 0; index < 3; index++) {
                 TestMember member = group.members.get(index);
