@@ -1,6 +1,8 @@
 package io.leasefs.metadata.audit;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.EditObserver;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -14,6 +16,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -22,10 +25,10 @@ import java.util.function.LongSupplier;
  * and refusals are not in the replicated log with their token, and the member that answers them records them.
  */
 public final class Auditor {
-    /**
-     * This limit exceeds two paths of the maximum length. A refused request is not validated, and may be far larger.
-     */
-    private static final int MAX_REFUSED_REQUEST_BYTES = 16 << 10;
+    /** A refused request is not validated. These limits keep its line within one part of a read of the log. */
+    private static final int MAX_REFUSED_STRING_LENGTH = 4096;
+
+    private static final int MAX_REFUSED_ELEMENT_COUNT = 64;
 
     private final AuditLog auditLog;
     private final LongSupplier wallClock;
@@ -63,15 +66,35 @@ public final class Auditor {
 
     /** Records a request that its token does not permit, if it is an edit or a command. */
     public void recordRefusal(MetadataState state, String tokenName, MetadataRequest request, Failure failure) {
-        if (failure.getCode() != ErrorCode.PERMISSION_DENIED
-                || request.getSerializedSize() > MAX_REFUSED_REQUEST_BYTES) {
+        if (failure.getCode() != ErrorCode.PERMISSION_DENIED) {
             return;
         }
         if (request.hasEdit()) {
-            auditLog.recordEvent(new AuditEvent(wallClock.getAsLong(), null, 0, tokenName, request.getEdit(), failure));
+            auditLog.recordEvent(new AuditEvent(
+                    wallClock.getAsLong(), null, 0, tokenName, truncateFields(request.getEdit()), failure));
         } else {
-            observeCommand(state, tokenName, request.getAdmin()).accept(Responses.wrapFailure(failure));
+            observeCommand(state, tokenName, (AdminRequest) truncateFields(request.getAdmin()))
+                    .accept(Responses.wrapFailure(failure));
         }
+    }
+
+    private static Message truncateFields(Message message) {
+        Message.Builder result = message.newBuilderForType();
+        message.getAllFields().forEach((field, value) -> result.setField(field, truncateValue(value)));
+        return result.build();
+    }
+
+    private static Object truncateValue(Object value) {
+        return switch (value) {
+            case Message message -> truncateFields(message);
+            case List<?> elements ->
+                elements.stream()
+                        .limit(MAX_REFUSED_ELEMENT_COUNT)
+                        .map(Auditor::truncateValue)
+                        .toList();
+            case String text -> Ascii.truncate(text, MAX_REFUSED_STRING_LENGTH, "...");
+            default -> value;
+        };
     }
 
     /** Returns what records {@code command} with its response. Call it before the command runs. */

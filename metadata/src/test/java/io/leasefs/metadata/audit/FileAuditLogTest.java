@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.AuditPart;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.TokenRecord;
 import io.leasefs.testkit.ExpectedFailure;
@@ -102,6 +107,34 @@ class FileAuditLogTest {
                     AdminRequest.newBuilder().setCreateToken(token).build(),
                     null));
             assertThat(readLines(log)).singleElement().asString().contains("create_token", "large");
+        }
+    }
+
+    @Test
+    void recordsRefusalsOfLargeRequests() throws IOException {
+        MetadataRequest.Builder deletion = MetadataRequest.newBuilder().setToken(ByteString.copyFrom(new byte[20_000]));
+        deletion.getEditBuilder().getDeleteBuilder().setPath("/foreign");
+        MetadataRequest.Builder rename = MetadataRequest.newBuilder();
+        rename.getEditBuilder().getRenameBuilder().setSourcePath("/source").setTargetPath("\1".repeat(60_000));
+        MetadataRequest.Builder command = MetadataRequest.newBuilder();
+        command.getAdminBuilder()
+                .getCreateTokenBuilder()
+                .setName("large")
+                .addAllPathPrefixes(Collections.nCopies(120, "\1".repeat(500)));
+        Failure failure =
+                Failure.newBuilder().setCode(ErrorCode.PERMISSION_DENIED).build();
+        try (var log = new FileAuditLog(directory)) {
+            var auditor = new Auditor(log, () -> 0);
+            for (MetadataRequest.Builder request : List.of(deletion, rename, command)) {
+                auditor.recordRefusal(MetadataState.createEmpty(), "camera", request.build(), failure);
+            }
+
+            assertThat(readLines(log))
+                    .allMatch(line -> line.endsWith("\"permission_denied\"}"))
+                    .satisfiesExactly(
+                            line -> assertThat(line).contains("delete", "/foreign"),
+                            line -> assertThat(line).contains("rename", "/source"),
+                            line -> assertThat(line).contains("create_token", "large"));
         }
     }
 
