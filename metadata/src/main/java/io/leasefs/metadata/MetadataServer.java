@@ -282,7 +282,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     editLog.fenceLostEntries(() -> callback.accept(response));
                 }
             });
-        } else if (isGrowth(request) && editLog.isOutOfSpace()) {
+        } else if (isGrowth(request) && editLog.isOutOfSpace() && !leader.isRetriedEdit(request)) {
             callback.accept(Responses.LOG_DISK_FULL);
         } else {
             leader.handleRequest(connection, request, callback);

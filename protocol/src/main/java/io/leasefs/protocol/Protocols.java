@@ -63,7 +63,7 @@ public final class Protocols {
     /** The call id of the response with which a metadata server announces new members. No request has it. */
     public static final long MEMBERSHIP_CALL_ID = -1;
 
-    /** The most open sessions of a cluster. */
+    /** The number of open sessions of a cluster beyond which a token gets only a share of a reserve. */
     public static final int MAX_SESSIONS = 100_000;
 
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);

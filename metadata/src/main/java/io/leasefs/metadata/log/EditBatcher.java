@@ -6,6 +6,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FeedEdit;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Packs one term's edits into log entries and routes each response to its proposer. An idle leader adds no delay.
@@ -86,6 +88,14 @@ public final class EditBatcher {
         queue.add(proposal);
         queuedBytes += proposal.getChargedBytes();
         scheduleAppend();
+    }
+
+    /** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */
+    public boolean isPending(EditRequest request) {
+        return Stream.concat(queue.stream(), entriesInFlight.values().stream().flatMap(List::stream))
+                .map(proposal -> proposal.edit().getClientEdit())
+                .anyMatch(edit ->
+                        edit.getRequestId() == request.getRequestId() && edit.getSessionId() == request.getSessionId());
     }
 
     /** Answers the proposers of {@code entry}, if this batcher appended it. */

@@ -286,7 +286,7 @@ public final class MetadataState {
             }
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
-                sessions.checkCapacity();
+                sessions.checkCapacity(edit.getOwnerTokenHash(), getLogFormatVersion());
                 long sessionId = idAllocator.allocateSessionId();
                 sessions.openSession(sessionId, edit.getOwnerTokenHash(), edit.getLeaseTimeoutMillis());
                 return MetadataResponse.newBuilder()

@@ -14,14 +14,26 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The open sessions, each with the responses to the edits that its client may still retry. */
 public final class SessionTable {
+    /** From log version 5 on, the sessions beyond {@link Protocols#MAX_SESSIONS} for the tokens that hold few. */
+    private static final int RESERVED_SESSION_COUNT = 50_000;
+
+    /** The heap of a recorded response beside its serialized size. */
+    private static final int RESPONSE_OVERHEAD_BYTES = 200;
+
+    /** Covers the responses to the concurrent edits of one recording. */
+    private static final int EXEMPT_RESPONSE_BYTES = 2048;
+
     /** In id order, in which sessions are opened and stored. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
 
+    private final Map<ByteString, Usage> usageByTokenHash = new HashMap<>();
     private long snapshotCount;
 
     SessionTable() {}
@@ -63,9 +75,35 @@ public final class SessionTable {
                 .toArray();
     }
 
-    /** Throws {@code NO_SPACE} unless another session may be opened. */
-    void checkCapacity() throws LeaseFsException {
-        if (sessions.size() >= Protocols.MAX_SESSIONS) {
+    /** Returns whether an attempt of {@code request} has been applied, and its response is still recorded. */
+    public boolean hasResponse(EditRequest request) {
+        Session session = sessions.get(request.getSessionId());
+        return session != null && session.responses.containsKey(request.getRequestId());
+    }
+
+    /**
+     * Returns whether {@code request} would add a response to those that its session keeps, although the responses of
+     * the session's token take more than {@code limitBytes}.
+     */
+    public boolean exceedsResponseLimit(EditRequest request, long limitBytes) {
+        Session session = sessions.get(request.getSessionId());
+        return session != null
+                && session.responseBytes > EXEMPT_RESPONSE_BYTES
+                && getUsage(session.ownerTokenHash).responseBytes > limitBytes
+                && session.responses.lastLongKey() >= request.getLowestPendingRequestId()
+                && !hasResponse(request);
+    }
+
+    /**
+     * Throws {@code NO_SPACE} unless a token may open another session. In the reserve, it must hold fewer sessions than
+     * remain free, so no token can take more than half of what the others have left.
+     */
+    void checkCapacity(ByteString ownerTokenHash, int logFormatVersion) throws LeaseFsException {
+        Usage usage = usageByTokenHash.get(ownerTokenHash);
+        int freeCount = Protocols.MAX_SESSIONS + RESERVED_SESSION_COUNT - sessions.size();
+        boolean mayUseReserve =
+                logFormatVersion >= LogFormat.VERSION_5 && (usage == null ? 0 : usage.sessionCount) < freeCount;
+        if (sessions.size() >= Protocols.MAX_SESSIONS && !mayUseReserve) {
             throw LeaseFsException.create(
                     ErrorCode.NO_SPACE,
                     "the cluster has its limit of %d client sessions; close unused clients, or share one client among many files",
@@ -74,12 +112,21 @@ public final class SessionTable {
     }
 
     void openSession(long sessionId, ByteString ownerTokenHash, long leaseTimeoutMillis) {
-        sessions.put(sessionId, new Session(sessionId, ownerTokenHash, leaseTimeoutMillis, snapshotCount));
+        addSession(new Session(sessionId, ownerTokenHash, leaseTimeoutMillis, snapshotCount));
     }
 
     /** Returns whether the session was open. */
     boolean endSession(long sessionId) {
-        return sessions.remove(sessionId) != null;
+        Session session = sessions.remove(sessionId);
+        if (session == null) {
+            return false;
+        }
+        Usage usage = getUsage(session.ownerTokenHash);
+        usage.responseBytes -= session.responseBytes;
+        if (--usage.sessionCount == 0) {
+            usageByTokenHash.remove(session.ownerTokenHash);
+        }
+        return true;
     }
 
     /** Returns the recorded response to {@code request}, or runs {@code edit} and records its response. */
@@ -105,7 +152,10 @@ public final class SessionTable {
         MetadataResponse response = session.responses.get(requestId);
         if (response == null) {
             response = edit.get();
-            getWritableSession(session).recordResponse(requestId, response, lowestPendingId);
+            Session writableSession = getWritableSession(session);
+            long previousBytes = writableSession.responseBytes;
+            writableSession.recordResponse(requestId, response, lowestPendingId);
+            getUsage(session.ownerTokenHash).responseBytes += writableSession.responseBytes - previousBytes;
         }
         return response;
     }
@@ -128,9 +178,20 @@ public final class SessionTable {
                 record.getSessionId(), record.getOwnerTokenHash(), record.getLeaseTimeoutMillis(), snapshotCount);
         session.lowestPendingRequestId = record.getLowestPendingRequestId();
         for (int index = 0; index < record.getRequestIdsCount(); index++) {
-            session.responses.put(record.getRequestIds(index), record.getResponses(index));
+            session.addResponse(record.getRequestIds(index), record.getResponses(index));
         }
-        sessions.put(record.getSessionId(), session);
+        addSession(session);
+    }
+
+    private void addSession(Session session) {
+        sessions.put(session.id, session);
+        Usage usage = getUsage(session.ownerTokenHash);
+        usage.sessionCount++;
+        usage.responseBytes += session.responseBytes;
+    }
+
+    private Usage getUsage(ByteString ownerTokenHash) {
+        return usageByTokenHash.computeIfAbsent(ownerTokenHash, _ -> new Usage());
     }
 
     private Session getWritableSession(Session session) {
@@ -140,8 +201,15 @@ public final class SessionTable {
         var copy = new Session(session.id, session.ownerTokenHash, session.leaseTimeoutMillis, snapshotCount);
         copy.responses.putAll(session.responses);
         copy.lowestPendingRequestId = session.lowestPendingRequestId;
+        copy.responseBytes = session.responseBytes;
         sessions.replace(session.id, copy);
         return copy;
+    }
+
+    /** The sums over the open sessions of one token. */
+    private static final class Usage {
+        int sessionCount;
+        long responseBytes;
     }
 
     private static final class Session {
@@ -151,6 +219,7 @@ public final class SessionTable {
         final long leaseTimeoutMillis;
         final long createdAtSnapshotCount;
         long lowestPendingRequestId;
+        long responseBytes;
 
         Session(long id, ByteString ownerTokenHash, long leaseTimeoutMillis, long createdAtSnapshotCount) {
             this.id = id;
@@ -160,11 +229,20 @@ public final class SessionTable {
         }
 
         void recordResponse(long requestId, MetadataResponse response, long lowestPendingId) {
-            responses.put(requestId, response);
+            addResponse(requestId, response);
             lowestPendingRequestId = Math.max(lowestPendingRequestId, lowestPendingId);
             while (responses.firstLongKey() < lowestPendingRequestId) {
-                responses.remove(responses.firstLongKey());
+                responseBytes -= estimateHeapBytes(responses.remove(responses.firstLongKey()));
             }
+        }
+
+        void addResponse(long requestId, MetadataResponse response) {
+            responses.put(requestId, response);
+            responseBytes += estimateHeapBytes(response);
+        }
+
+        private static int estimateHeapBytes(MetadataResponse response) {
+            return RESPONSE_OVERHEAD_BYTES + response.getSerializedSize();
         }
 
         SessionRecord encodeSession() {

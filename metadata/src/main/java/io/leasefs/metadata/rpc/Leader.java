@@ -63,8 +63,7 @@ public final class Leader implements LeaderContext {
                 settings,
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
-        namespaceBudget =
-                new NamespaceBudget(state.getNamespace(), Runtime.getRuntime().maxMemory());
+        namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
         requestHandler =
                 new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
     }
@@ -86,6 +85,15 @@ public final class Leader implements LeaderContext {
                 request,
                 callback,
                 admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
+    }
+
+    /**
+     * Returns whether an earlier attempt of {@code request} has been applied or is about to be. A refusal would then tell
+     * the client that an edit has failed which takes effect.
+     */
+    public boolean isRetriedEdit(MetadataRequest request) {
+        return request.hasEdit()
+                && (state.getSessions().hasResponse(request.getEdit()) || editBatcher.isPending(request.getEdit()));
     }
 
     /** Returns whether this leader's state may lack committed edits, in which case it serves only an operator. */

@@ -3,7 +3,9 @@ package io.leasefs.metadata.rpc;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -13,9 +15,10 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * Refuses the requests that enlarge the namespace before it exhausts the heap, which would stop every member at each
+ * Refuses the requests that enlarge the namespace or the sessions' responses before they exhaust the heap, which would stop every member at each
  * replay. Only the leader decides, before it logs an edit, so members with other heaps apply the same edits.
  */
 final class NamespaceBudget {
@@ -27,10 +30,21 @@ final class NamespaceBudget {
 
     private static final int SHARE_COUNT = 64;
 
+    /** The share of the heap for the responses that the sessions of one token keep for retries. */
+    private static final double RESPONSE_LIMIT_FRACTION = 0.05;
+
+    private static final MetadataResponse TOO_MANY_RESPONSES = Responses.wrapFailure(
+            LeaseFsException.createFailure(
+                    ErrorCode.UNAVAILABLE,
+                    "the recorded responses of this token's sessions have reached their limit; send fewer edits at a time, or close unused clients"));
+
     private static final String REMEDY =
             "Delete files or directories with `leasefs rm --permanent` or `leasefs trash empty`, or give every metadata server a larger heap.";
 
     private final Namespace namespace;
+    private final SessionTable sessions;
+    private final Predicate<MetadataRequest> isRetriedEdit;
+    private final long responseLimitBytes;
     private final long nameLimitBytes;
     private final long hardLimitBytes;
 
@@ -40,8 +54,11 @@ final class NamespaceBudget {
     /** An upper bound for the growth by the admitted edits that have not been answered. */
     private long pendingBytes;
 
-    NamespaceBudget(Namespace namespace, long maxHeapBytes) {
-        this.namespace = namespace;
+    NamespaceBudget(MetadataState state, long maxHeapBytes, Predicate<MetadataRequest> isRetriedEdit) {
+        this.namespace = state.getNamespace();
+        this.sessions = state.getSessions();
+        this.isRetriedEdit = isRetriedEdit;
+        responseLimitBytes = (long) (RESPONSE_LIMIT_FRACTION * maxHeapBytes);
         long usableBytes = Math.max(maxHeapBytes / 2, maxHeapBytes - RESERVED_HEAP_BYTES);
         nameLimitBytes = (long) (NAME_LIMIT_FRACTION * usableBytes);
         hardLimitBytes = (long) (HARD_LIMIT_FRACTION * usableBytes);
@@ -58,7 +75,10 @@ final class NamespaceBudget {
         if (usedBytes < nameLimitBytes) {
             addedBytesByTokenHash.clear();
         }
-        if (growthBytes == 0 && !request.hasAllocate()) {
+        if (sessions.exceedsResponseLimit(request.getEdit(), responseLimitBytes)) {
+            callback.accept(TOO_MANY_RESPONSES);
+        } else if ((growthBytes == 0 && !request.hasAllocate())
+                || (usedBytes >= nameLimitBytes && isRetriedEdit.test(request))) {
             handler.accept(callback);
         } else if (usedBytes >= hardLimitBytes
                 || (usedBytes >= nameLimitBytes && growthBytes > 0 && !tryUseShare(request, growthBytes))) {

@@ -3,16 +3,22 @@ package io.leasefs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +41,32 @@ class MetadataStateTest {
 
         driver.applyEdit(Edit.newBuilder().setEndSessionId(driver.getSessionId()));
         assertThat(driver.applyEdit(openSession).hasSession()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0", "5, 25000"})
+    void admitsSessionsOfOtherTokensAfterOneHasReachedTheLimit(int formatVersion, int expectedCount)
+            throws IOException {
+        var driver = new StateDriver(formatVersion);
+        assertThat(openSessionsUntilRefusal(driver, "runaway")).isEqualTo(Protocols.MAX_SESSIONS - 1);
+        driver.reloadState();
+
+        assertThat(openSessionsUntilRefusal(driver, "runaway")).isZero();
+        assertThat(openSessionsUntilRefusal(driver, "cameras")).isEqualTo(expectedCount);
+        assertThat(openSessionsUntilRefusal(driver, "editors")).isEqualTo(expectedCount / 2);
+    }
+
+    private static int openSessionsUntilRefusal(StateDriver driver, String tokenName) throws IOException {
+        ByteString hash = Token.computeHash(ByteString.copyFromUtf8(tokenName));
+        driver.applyEdit(Edit.newBuilder()
+                .setCreateToken(Permission.createRecord(tokenName, hash, Set.of(Permission.RECORD), List.of("/"))));
+        Edit.Builder openSession =
+                Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()).setOwnerTokenHash(hash);
+        int sessionCount = 0;
+        while (driver.applyEdit(openSession).hasSession()) {
+            sessionCount++;
+        }
+        return sessionCount;
     }
 
     @ParameterizedTest

@@ -3,6 +3,9 @@ package io.leasefs.metadata.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.namespace.StateDriver;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -10,12 +13,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class NamespaceBudgetTest {
     @Test
     void countsEditsThatAreNotAppliedYet() throws IOException {
-        var budget = new NamespaceBudget(new StateDriver().getState().getNamespace(), 10 << 20);
+        var budget = new NamespaceBudget(new StateDriver().getState(), 10 << 20, _ -> false);
         MetadataRequest.Builder request = MetadataRequest.newBuilder();
         request.getEditBuilder().getMakeDirectoryBuilder().setPath("/a".repeat(2000));
         List<Consumer<MetadataResponse>> admittedCallbacks = new ArrayList<>();
@@ -32,5 +36,64 @@ class NamespaceBudgetTest {
         admittedCallbacks.removeFirst().accept(MetadataResponse.getDefaultInstance());
         budget.admitRequest(request.build(), responses::add, admittedCallbacks::add);
         assertThat(admittedCallbacks).hasSize(6);
+    }
+
+    @Test
+    void admitsRetryOfTheEditThatFilledTheNamespace() throws IOException {
+        var driver = new StateDriver();
+        var budget = new NamespaceBudget(
+                driver.getState(),
+                100_000,
+                request -> driver.getState().getSessions().hasResponse(request.getEdit()));
+        Edit.Builder edit = driver.createEdit(driver.createFileRequest("/a".repeat(2000)));
+        assertThat(driver.applyEdit(edit).hasFailure()).isFalse();
+
+        assertThat(findRefusal(budget, edit)).isNull();
+        assertThat(findRefusal(budget, driver.createEdit(driver.createFileRequest("/b"))))
+                .isEqualTo(ErrorCode.NO_SPACE);
+    }
+
+    @Test
+    void limitsTheResponsesThatTheSessionsOfOneTokenKeep() throws IOException {
+        var driver = new StateDriver();
+        var budget = new NamespaceBudget(driver.getState(), 10 << 20, _ -> false);
+        long burstSessionId = driver.getSessionId();
+        int admittedCount = 0;
+        while (findRefusal(budget, createFailingEdit(driver, admittedCount, 0)) == null && admittedCount < 1000) {
+            driver.applyEdit(createFailingEdit(driver, admittedCount++, 0));
+        }
+        assertThat(admittedCount).isBetween(100, 140);
+
+        driver.reloadState();
+        budget = new NamespaceBudget(driver.getState(), 10 << 20, _ -> false);
+        assertThat(findRefusal(budget, createFailingEdit(driver, admittedCount, 0)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(findRefusal(budget, createFailingEdit(driver, 0, 0))).isNull();
+        assertThat(findRefusal(budget, createFailingEdit(driver, admittedCount, admittedCount)))
+                .isNull();
+
+        driver.openSession();
+        assertThat(findRefusal(budget, createFailingEdit(driver, 0, 0))).isNull();
+        driver.applyEdit(createFailingEdit(driver, 0, 0));
+        assertThat(findRefusal(budget, createFailingEdit(driver, 1, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+        driver.applyEdit(Edit.newBuilder().setEndSessionId(burstSessionId));
+        assertThat(findRefusal(budget, createFailingEdit(driver, 1, 0))).isNull();
+    }
+
+    /** Returns the deletion of a missing path, whose failure has about 4,000 bytes. */
+    private static Edit.Builder createFailingEdit(StateDriver driver, long requestId, long lowestPendingId) {
+        return Edit.newBuilder()
+                .setClientEdit(EditRequest.newBuilder()
+                        .setSessionId(driver.getSessionId())
+                        .setRequestId(requestId)
+                        .setLowestPendingRequestId(lowestPendingId)
+                        .setDelete(Delete.newBuilder().setPath("/a".repeat(2000))));
+    }
+
+    private static @Nullable ErrorCode findRefusal(NamespaceBudget budget, Edit.Builder edit) {
+        List<MetadataResponse> responses = new ArrayList<>();
+        budget.admitRequest(
+                MetadataRequest.newBuilder().setEdit(edit.getClientEdit()).build(), responses::add, _ -> {});
+        return responses.isEmpty() ? null : responses.getFirst().getFailure().getCode();
     }
 }

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.testkit.Envelope;
@@ -72,6 +75,34 @@ class RetriedRequestTest extends ScenarioFixture {
         retryAtReplayingSuccessor(() -> client.getAsyncClient().deletePathPermanently(PATH, false));
 
         assertThat(cluster.listFiles()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryGetsResultOfFirstAttemptAfterSpaceRunsOut(boolean isFirstAttemptPending) throws IOException {
+        SimulatedMetadataServer leader = cluster.waitForLeader();
+        var connection = new DirectConnection(cluster, leader);
+        MetadataResponse session = cluster.waitForResult(
+                connection.sendRequest(MetadataRequest.newBuilder().setOpenSession(Empty.getDefaultInstance())));
+        MetadataRequest.Builder request = MetadataRequest.newBuilder();
+        request.getEditBuilder()
+                .setSessionId(session.getSession().getSessionId())
+                .setRequestId(1)
+                .setMakeDirectory(MakeDirectory.newBuilder().setPath("/created"));
+        leader.getLogMember().setApplyStalled(isFirstAttemptPending);
+        CompletableFuture<MetadataResponse> firstAttempt = connection.sendRequest(request);
+        runForSeconds(1);
+        assertThat(firstAttempt.isDone()).isEqualTo(!isFirstAttemptPending);
+
+        leader.getLogMember().setOutOfSpace(true);
+        CompletableFuture<MetadataResponse> retry = connection.sendRequest(request);
+        request.getEditBuilder().setRequestId(2).getMakeDirectoryBuilder().setPath("/refused");
+        MetadataResponse refusal = cluster.waitForResult(connection.sendRequest(request));
+        leader.getLogMember().setApplyStalled(false);
+
+        assertThat(refusal.getFailure().getCode()).isEqualTo(ErrorCode.NO_SPACE);
+        assertThat(cluster.waitForResult(retry).hasEditResult()).isTrue();
+        assertThat(client.getStatus("/created").isDirectory()).isTrue();
     }
 
     /** Loses the reply to a committed edit, kills the leader, and lets the retry arrive before the edit is applied. */

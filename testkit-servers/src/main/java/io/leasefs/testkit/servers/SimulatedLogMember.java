@@ -62,6 +62,7 @@ public final class SimulatedLogMember {
     private boolean isIsolated;
     private boolean isApplyStalled;
     private boolean isFull;
+    private boolean isOutOfSpace;
     private long stepDownNanos = DEFAULT_STEP_DOWN_NANOS;
 
     SimulatedLogMember(SimulatedLogGroup group, Scheduler scheduler, SimulatedHost host) {
@@ -111,6 +112,11 @@ public final class SimulatedLogMember {
     public void setFull(boolean isFull) {
         scheduler.writeTrace("FAULT log of %s: isFull = %s", host, isFull);
         this.isFull = isFull;
+    }
+
+    /** Sets the result of {@link EditLog#isOutOfSpace}. */
+    public void setOutOfSpace(boolean isOutOfSpace) {
+        this.isOutOfSpace = isOutOfSpace;
     }
 
     public StoredState getStoredState() {
@@ -241,6 +247,11 @@ public final class SimulatedLogMember {
                 pendingAppends.add(new PendingAppend(entry, onFailure));
                 group.proposeEntry(SimulatedLogMember.this, entry);
             }
+        }
+
+        @Override
+        public boolean isOutOfSpace() {
+            return isOutOfSpace;
         }
 
         @Override

@@ -14,14 +14,18 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,20 +40,7 @@ class ConnectionLimitTest {
     @Test
     void refusesOnlyTheClientsBeyondTheLimit(@TempDir Path directory) throws IOException {
         try (var resources = Closer.create()) {
-            LocalCluster cluster =
-                    LocalCluster.createTemporary(directory, ClusterSettings.DEFAULT.withMetadataServerCount(1));
-            resources.register(cluster::close);
-            ProcessBuilder builder = Launcher.createProcessBuilder(
-                    "metadata-server",
-                    "--format",
-                    "--config",
-                    cluster.getMetadataServers().getFirst().getConfigFile().toString());
-            builder.command().addAll(0, List.of("prlimit", "--nofile=" + DESCRIPTOR_LIMIT));
-            Process server = builder.redirectErrorStream(true)
-                    .redirectOutput(directory.resolve("server.log").toFile())
-                    .start();
-            resources.register(() -> ProcessSignals.waitForExit(server.destroyForcibly()));
-            ClientConfig config = ClientConfig.load(cluster.getClientConfigFile());
+            ClientConfig config = startMetadataServer(directory, resources);
             var loops = new EventLoopPool("client", 1);
             resources.register(loops::close);
             SocketNetwork network = config.createNetwork();
@@ -70,6 +61,47 @@ class ConnectionLimitTest {
             clients.getLast().close().join();
             assertThat(refusedClient.getStatus("/served").join().isDirectory()).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedFailure("one token can use up the client connections of a metadata server")
+    void admitsAnotherTokenAfterOneHasOpenedAllConnections(@TempDir Path directory) throws IOException {
+        try (var resources = Closer.create()) {
+            ClientConfig config = startMetadataServer(directory, resources);
+            var loops = new EventLoopPool("client", 1);
+            resources.register(loops::close);
+            SocketNetwork network = config.createNetwork();
+            resources.register(network::close);
+            Token token = new AsyncClient(loops.getLoops(), network, config)
+                    .createToken("camera", Set.of(Permission.RECORD), List.of("/"))
+                    .join();
+            for (int index = 1; index < CONNECTION_LIMIT; index++) {
+                new AsyncClient(loops.getLoops(), network, config.withToken(token))
+                        .getStatus("/")
+                        .join();
+            }
+
+            assertThat(new AsyncClient(loops.getLoops(), network, config)
+                            .getServerStatus(config.metadataAddresses().getFirst()))
+                    .succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    private static ClientConfig startMetadataServer(Path directory, Closer resources) throws IOException {
+        LocalCluster cluster =
+                LocalCluster.createTemporary(directory, ClusterSettings.DEFAULT.withMetadataServerCount(1));
+        resources.register(cluster::close);
+        ProcessBuilder builder = Launcher.createProcessBuilder(
+                "metadata-server",
+                "--format",
+                "--config",
+                cluster.getMetadataServers().getFirst().getConfigFile().toString());
+        builder.command().addAll(0, List.of("prlimit", "--nofile=" + DESCRIPTOR_LIMIT));
+        Process server = builder.redirectErrorStream(true)
+                .redirectOutput(directory.resolve("server.log").toFile())
+                .start();
+        resources.register(() -> ProcessSignals.waitForExit(server.destroyForcibly()));
+        return ClientConfig.load(cluster.getClientConfigFile());
     }
 
     @Test
