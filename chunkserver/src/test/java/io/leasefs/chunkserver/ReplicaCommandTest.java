@@ -218,6 +218,32 @@ final class ReplicaCommandTest {
     }
 
     @Test
+    void servesReadsAndCopiesFromIntactDuplicateOfDamagedPrimary() {
+        fixture.writeSealedChunk(0, 300_000);
+        SimulatedDisk duplicateDisk = fixture.head.disks.stream()
+                .filter(disk -> !fixture.head.listReplicaPaths(disk).isEmpty())
+                .findAny()
+                .orElseThrow();
+        String duplicatePath = fixture.head.listReplicaPaths(duplicateDisk).getFirst();
+        assertThat(copyReplica(fixture.head, createCopy(0, 300_000, fixture.tail))
+                        .hasFailure())
+                .isFalse();
+        assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
+        for (SimulatedDisk disk : fixture.head.disks) {
+            fixture.head.listReplicaPaths(disk).stream()
+                    .filter(path -> !disk.equals(duplicateDisk) || !path.equals(duplicatePath))
+                    .forEach(path -> disk.flipBit(path, 200_000));
+        }
+
+        assertThat(fixture.head.readChunk(0, 0, VERSION, 300_000)).isNull();
+
+        fixture.head.waitForState(0, ReplicaState.CORRUPT);
+        assertThat(copyReplica(fixture.middle, createCopy(0, 300_000, fixture.head))
+                        .hasFailure())
+                .isFalse();
+    }
+
+    @Test
     void fenceOfDeletedFileDoesNotOutrankSealedReplica() {
         fixture.writeChunk(0, 1000);
         fixture.head.fenceReplica(0, PIPELINE_ID, ChunkVersions.DELETED_FILE_VERSION);
