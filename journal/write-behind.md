@@ -84,7 +84,7 @@ damage, and the disk is 80% busy; it was 91%.
 
 The price is the first fill, which writes two thirds of the disk twice although a retention period may follow.
 
-**`shifting` still refuses flushes.** After one retention period the whole disk is log. If all deletions then become random, compaction
+**With this policy `shifting` refused flushes,** which [a later change](bugs/random-deletions-refused-flushes.md) ended. After one retention period the whole disk is log. If all deletions then become random, compaction
 needs about a sixth of the disk as slack to empty that log. Keeping two thirds of every disk in dedicated files would prevent it, for about 8 points
 under one retention period, for ever. That is the usual case, so the default does not pay it, and `compaction=eager` does. Punching holes only
 while flushes would be refused is the remaining option, and was not built.

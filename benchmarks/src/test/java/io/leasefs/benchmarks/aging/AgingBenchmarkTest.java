@@ -31,7 +31,8 @@ final class AgingBenchmarkTest {
     }
 
     @Test
-    @ExpectedFailure("a full disk refuses flushes if one retention period changes to deletions in a random order")
+    @ExpectedFailure(
+            "a full disk under 240 GB lacks the space for write-behind, and refuses flushes once deletions become random")
     void refusesNoFlushWhenDeletionsBecomeRandom() throws IOException {
         List<Period> periods = new AgingBenchmark(
                         DeletionPattern.SHIFTING, 0.88, 10_000_000_000L, 8 << 20, 4, CompactionMode.LAZY, false, 1)

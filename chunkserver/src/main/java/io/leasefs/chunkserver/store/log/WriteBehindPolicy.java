@@ -9,9 +9,9 @@ import io.leasefs.chunkserver.store.CompactionMode;
  * deletes them. The policy therefore writes behind while the lifetime of most recent bytes is unknown.
  *
  * <p>A deletion is an <em>expiry</em> if a recent one had nearly the same age. Other deletions show an unknown lifetime.
- * So does growth beyond 30% of the disk: if a larger log then lost random replicas, compaction could not free space as
- * fast as feeds use it. Neither depends on the layout, so the decision does not reinforce itself. journal/full-disks.md
- * has the measurements. Confined to the store's loop.
+ * Above 30% of live bytes on the disk, every lifetime counts as unknown: past expiries do not rule out random deletions,
+ * and under those, compaction could not empty a larger log as fast as feeds use space. Neither rule depends on the layout,
+ * so the decision does not reinforce itself. journal/write-behind.md has the measurements. Confined to the store's loop.
  */
 final class WriteBehindPolicy {
     /** Covers several retention periods. About one random deletion in six then passes for an expiry. */
@@ -82,8 +82,8 @@ final class WriteBehindPolicy {
         newBytes = 0;
         deletedBytes *= decayFactor;
         double expiredBytes = deletedWeight == 0 ? deletedBytes : deletedBytes * expiredWeight / deletedWeight;
-        double unknownBytes = (liveBytes > capacityBytes * MAX_UNPROVEN_CAPACITY_FRACTION ? writtenBytes : deletedBytes)
-                - expiredBytes;
+        double unknownBytes =
+                liveBytes > capacityBytes * MAX_UNPROVEN_CAPACITY_FRACTION ? writtenBytes : deletedBytes - expiredBytes;
         isLifetimeUnknown = writtenBytes > capacityBytes * MIN_SAMPLE_CAPACITY_FRACTION
                 && unknownBytes > writtenBytes * (isLifetimeUnknown ? STOP_UNKNOWN_FRACTION : START_UNKNOWN_FRACTION);
     }

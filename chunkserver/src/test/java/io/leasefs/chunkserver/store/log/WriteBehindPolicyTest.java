@@ -21,8 +21,9 @@ final class WriteBehindPolicyTest {
     void writesBehindWhileLargeDiskGrowsOrLosesRandomReplicas() {
         assertThat(runDays(0.2, () -> NO_DELETION)).isZero();
         assertThat(runDays(0.6, () -> NO_DELETION)).isOne();
-        runDays(0.95, () -> drawExpiryAge(24));
-        assertThat(runDays(0.95, () -> drawExpiryAge(24))).isZero();
+        assertThat(runDays(0.95, () -> drawExpiryAge(24))).isOne();
+        runDays(0.2, () -> drawExpiryAge(24));
+        assertThat(runDays(0.2, () -> drawExpiryAge(24))).isZero();
         runDays(0.2, () -> drawRandomAge());
         assertThat(runDays(0.2, () -> drawRandomAge())).isOne();
     }
@@ -31,7 +32,7 @@ final class WriteBehindPolicyTest {
     void takesSeveralRetentionPeriodsForExpiries() {
         int[] periodsInDays = {7, 14, 30, 90, 365};
 
-        assertThat(runDays(0.95, () -> drawExpiryAge(periodsInDays[random.nextInt(periodsInDays.length)])))
+        assertThat(runDays(0.2, () -> drawExpiryAge(periodsInDays[random.nextInt(periodsInDays.length)])))
                 .isZero();
     }
 
@@ -41,7 +42,7 @@ final class WriteBehindPolicyTest {
             for (int count = 0; index % REPLICAS_PER_DAY == 0 && count < REPLICAS_PER_DAY; count++) {
                 policy.recordDeletion(24L * REPLICAS_PER_DAY + random.nextInt(REPLICAS_PER_DAY), REPLICA_BYTES);
             }
-            assertThat(writeReplica(0.95)).as("replica %d", index).isFalse();
+            assertThat(writeReplica(0.2)).as("replica %d", index).isFalse();
         }
     }
 
