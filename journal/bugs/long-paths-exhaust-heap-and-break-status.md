@@ -9,6 +9,6 @@ Their expiry exhausted the heap. Ten open files below such a path made the statu
 the same results: such a path was invalid before too, and an expired file's entry used only that prefix. Refusing the rename was
 rejected, because it needs the exact depth of every subtree on every member.
 
-**Not covered.** A walk to the root still takes time in proportion to the depth.
+**Not covered.** A walk to the root still takes time in proportion to the depth, which [expiry now counts](expiry-in-deep-tree-stalled-every-member.md).
 
 **Test.** `LongPathTest` failed before.

@@ -17,12 +17,17 @@ final class RetentionScanner {
     private static final int STEPS_PER_CALL = 2048;
     private static final int STEPS_PER_BATCH = 128;
     private static final int MAX_FILES_PER_CALL = 512;
+
+    /** The expiry of a file walks to the root several times, on every member, and renames can nest millions of directories. */
+    private static final int LEVELS_PER_STEP = 128;
+
     private static final long MIN_PASS_INTERVAL_MILLIS = 1000;
 
     private final Namespace namespace;
     private @Nullable TreeCursor cursor;
     private long directoryId;
     private long nextPassMillis;
+    private int remainingStepCount;
     private @Nullable String delayedPath;
     private @Nullable String previousDelayedPath;
 
@@ -40,8 +45,8 @@ final class RetentionScanner {
     List<Long> findExpiredFiles(long clockMillis, ExpiryBudget budget) {
         var fileIds = new ArrayList<Long>();
 
-        int stepCount = 0;
-        while (stepCount++ < STEPS_PER_CALL && fileIds.size() < MAX_FILES_PER_CALL) {
+        remainingStepCount = STEPS_PER_CALL;
+        while (remainingStepCount-- > 0 && fileIds.size() < MAX_FILES_PER_CALL) {
             if (cursor == null) {
                 cursor = openNextDirectory(clockMillis);
                 if (cursor == null) {
@@ -57,14 +62,19 @@ final class RetentionScanner {
                 cursor = null;
                 continue;
             }
-            stepCount += cursor.visitInodes(Math.min(STEPS_PER_BATCH, MAX_FILES_PER_CALL - fileIds.size()), inode -> {
+            int stepsPerExpiry = cursor.getDepth() / LEVELS_PER_STEP;
+            int batchStepCount =
+                    Math.min(Math.ceilDiv(STEPS_PER_BATCH, 1 + stepsPerExpiry), MAX_FILES_PER_CALL - fileIds.size());
+            int stepCount = cursor.visitInodes(batchStepCount, inode -> {
                 if (namespace.getHolds().hasOwnHold(inode)) {
                     return false;
                 }
-                // The cursor may be in a directory that has been deleted since the last call.
-                if (inode instanceof FileInode file
-                        && Retention.hasExpired(file, periodMillis, clockMillis)
-                        && namespace.isLive(file)) {
+                if (inode instanceof FileInode file && Retention.hasExpired(file, periodMillis, clockMillis)) {
+                    remainingStepCount -= stepsPerExpiry;
+                    // The cursor may be in a directory that has been deleted since the last call.
+                    if (!namespace.isLive(file)) {
+                        return false;
+                    }
                     if (budget.tryAdmitFile(file, directoryId)) {
                         fileIds.add(file.id());
                     } else if (delayedPath == null) {
@@ -73,6 +83,7 @@ final class RetentionScanner {
                 }
                 return inode instanceof DirectoryInode child && child.retentionMillis() == Retention.INHERITED;
             });
+            remainingStepCount -= stepCount;
         }
         return fileIds;
     }

@@ -21,6 +21,11 @@ public final class TreeCursor {
         return levels.isEmpty();
     }
 
+    /** Returns the number of directories from the first one down to the current position. */
+    public int getDepth() {
+        return levels.size();
+    }
+
     /**
      * Takes up to {@code maxStepCount} steps, each of which visits an inode or leaves a directory, and returns their
      * number. The cursor enters a directory if {@code visitor} returns true for it.
