@@ -139,6 +139,10 @@ final class FragmentScanner {
             return new Step(Long.MAX_VALUE, List.of());
         }
         long endOffset = offset + header.boxBytes();
+        if (header.type().equals("moov")) {
+            // Its fragments have other tracks and times than those before it.
+            throw new UnindexableException("a second stream starts at offset " + offset);
+        }
         if (!header.type().equals("moof")) {
             return new Step(endOffset, List.of());
         }

@@ -93,6 +93,17 @@ class Mp4IndexerTest {
     }
 
     @Test
+    void fileWithSecondStreamHasNoIndex() throws IOException {
+        byte[] stream = createFile(3, new byte[20]);
+        byte[] file = Bytes.concat(stream, stream);
+        var indexer = new Mp4Indexer();
+
+        assertThat(findIndex(indexer, file, stream.length)).isPresent();
+        assertThat(findIndex(indexer, file, file.length)).isEmpty();
+        assertThat(findIndex(indexer, file, stream.length)).isPresent();
+    }
+
+    @Test
     void concurrentRequestsShareOneScan() throws Exception {
         byte[] file = createFile(5, new byte[20]);
         var indexer = new Mp4Indexer();
