@@ -81,6 +81,8 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
             /file        | If-Match: "other"; If-Match: TAG             | 200
             /file        | If-Match: *                                  | 200
             /file        | If-Match: W/TAG                              | 412
+            /file        | If-Match: BARE                               | 200
+            /file        | If-None-Match: BARE                          | 304
             /file        | If-Match: unquoted                           | 412
             /file        | If-Match: "other"; If-None-Match: TAG        | 412
             /file        | If-Match: TAG; If-Unmodified-Since: PAST     | 200
@@ -172,6 +174,35 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.readFile(path)).asString(UTF_8).isEqualTo("other");
     }
 
+    @ParameterizedTest
+    @CsvSource({"PUT,201", "DELETE,412"})
+    void wildcardConditionHoldsWhileAnyVersionExists(String otherMethod, int expectedStatus) throws Exception {
+        String path = directory + "/a.m3u8";
+        gateway.putFile(path, CONTENT);
+        String headers = "If-Match: *\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n";
+        try (RawConnection upload = gateway.startRequest("PUT", path, headers)) {
+            assertThat(upload.readStatus()).isEqualTo(100);
+            upload.readHeaders();
+            gateway.sendRequest(gateway.createRequest(path).method(otherMethod, BodyPublishers.noBody()));
+            upload.writeChunk(new byte[0]);
+            assertThat(upload.readStatus()).isEqualTo(expectedStatus);
+        }
+    }
+
+    /** The leader's clock is 2 s behind the gateway's, and gives two versions the same second. */
+    @Test
+    void dateOfRecentManifestDoesNotValidateItsSuccessor() throws Exception {
+        String path = directory + "/a.m3u8";
+        long timeMillis = System.currentTimeMillis() - 2000;
+        gateway.putFile(path, CONTENT);
+        gateway.client.setModificationTime(path, timeMillis);
+        var request = addHeaders(gateway.createRequest(path), "If-Modified-Since: DATE", gateway.getPath(path));
+        gateway.putFile(path, "other".getBytes(UTF_8));
+        gateway.client.setModificationTime(path, timeMillis);
+
+        assertThat(gateway.sendRequest(request).body()).asString(UTF_8).isEqualTo("other");
+    }
+
     @Test
     void oneOfConcurrentEditsWithSameTagSucceeds() throws Exception {
         String path = directory + "/a.m3u8";
@@ -237,6 +268,12 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
             request.header(
                     nameAndValue[0],
                     nameAndValue[1]
+                            .replace(
+                                    "BARE",
+                                    current.headers()
+                                            .firstValue("ETag")
+                                            .orElse("")
+                                            .replace("\"", ""))
                             .replace("TAG", current.headers().firstValue("ETag").orElse(""))
                             .replace(
                                     "DATE",

@@ -64,6 +64,21 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.readWhenClosed(path)).isEqualTo(Bytes.concat(TEXT, TEXT));
     }
 
+    /** Such an upload has no name yet, so it is a new file in the held directory. */
+    @Test
+    void uploadOfKnownLengthResumesInHeldDirectory() throws Exception {
+        String directory = path.substring(0, path.lastIndexOf('/'));
+        gateway.client.createDirectory(directory, true);
+        gateway.client.placeHold(directory, "evidence");
+        String location = tus.createUpload("Upload-Length: " + 2 * TEXT.length);
+        assertThat(getOffset(tus.sendPatch(first, location, 0, TEXT, ""))).isEqualTo(TEXT.length);
+        assertThat(getOffset(tus.sendHead(second, location))).isEqualTo(TEXT.length);
+
+        assertThat(getOffset(tus.sendPatch(second, location, TEXT.length, TEXT, "")))
+                .isEqualTo(2 * TEXT.length);
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(Bytes.concat(TEXT, TEXT));
+    }
+
     @Test
     void headGetsRetryableStatusAtTheRequestLimit() throws Exception {
         try (AutoCloseable _ = gateway.overrideSettings("max.requests=1");

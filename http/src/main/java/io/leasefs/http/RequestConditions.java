@@ -29,6 +29,12 @@ public record RequestConditions(HttpExchange exchange) {
         return listEntityTags(IF_MATCH).contains(entityTag);
     }
 
+    /** Returns whether the conditions of an edit hold for every version of an existing resource. */
+    public boolean requiresOnlyExistence() {
+        return exchange.getHeaderList(IF_MATCH).equals("*")
+                && exchange.getHeaderList(IF_NONE_MATCH).isEmpty();
+    }
+
     /** Refuses a request that changes the resource with status 412. {@code current} is null if it does not exist. */
     public void checkEdit(@Nullable Validators current) throws HttpStatusException {
         checkUnchanged(current);
@@ -98,8 +104,10 @@ public record RequestConditions(HttpExchange exchange) {
     }
 
     private List<String> listEntityTags(String headerName) {
+        String value = exchange.getHeaderList(headerName);
+        // Some S3 clients remove the quotes of a tag, and S3 accepts that.
         return ENTITY_TAG
-                .matcher(exchange.getHeaderList(headerName))
+                .matcher(value.isEmpty() || value.contains("\"") ? value : '"' + value + '"')
                 .results()
                 .map(MatchResult::group)
                 .toList();

@@ -60,7 +60,7 @@ public final class DownloadHandler {
                     client,
                     path,
                     options instanceof ReadOptions.Prefix,
-                    input -> sendFile(exchange, ContentTypes.getContentType(path), input, options));
+                    input -> sendFile(exchange, path, input, options));
             return true;
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.IS_DIRECTORY) {
@@ -91,15 +91,16 @@ public final class DownloadHandler {
         }
     }
 
-    private void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, ReadOptions options)
+    private void sendFile(HttpExchange exchange, String path, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
+        String contentType = ContentTypes.getContentType(path);
         switch (options) {
             case ReadOptions.Plain() -> {
                 if (!mp4Sender.tryRedirectPlayer(exchange, input)) {
-                    RangeSender.sendFile(exchange, contentType, input);
+                    RangeSender.sendFile(exchange, path, input);
                 }
             }
-            case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, contentType, input);
+            case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, path, input);
             case ReadOptions.FollowFromOffset(long offset) ->
                 followSender.followFile(exchange, contentType, input, offset);
             case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);

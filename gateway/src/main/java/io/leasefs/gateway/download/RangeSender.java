@@ -6,6 +6,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
+import io.leasefs.protocol.Manifests;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,6 +21,12 @@ public final class RangeSender {
     private static final List<String> CONDITION_HEADERS =
             List.of("If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
 
+    /**
+     * The next version of a younger manifest can get the same second, because its edit is in progress or the leader's clock
+     * is behind.
+     */
+    private static final long MIN_DATED_MANIFEST_AGE_MILLIS = 60_000;
+
     interface RangeSource {
         /** Returns a source that starts at {@code startOffset}, and will be read up to {@code endOffset}. */
         HttpExchange.BodySource openRange(long startOffset, long endOffset) throws IOException;
@@ -28,8 +35,8 @@ public final class RangeSender {
     private RangeSender() {}
 
     /** Sends the visible bytes. A range within the proven length does not wait for an unknown end. */
-    public static void sendFile(HttpExchange exchange, String contentType, LeaseFsInputStream input)
-            throws IOException {
+    public static void sendFile(HttpExchange exchange, String path, LeaseFsInputStream input) throws IOException {
+        String contentType = ContentTypes.getContentType(path);
         if (input.isLengthLowerBound() && trySendProvenRange(exchange, contentType, input)) {
             return;
         }
@@ -37,7 +44,12 @@ public final class RangeSender {
         if (input.isLengthLowerBound()) {
             exchange.setHeader("LeaseFS-Length-Is-Lower-Bound", "true");
         }
-        sendContent(exchange, contentType, length, getValidators(input, length), openFile(input));
+        Validators validators = getValidators(input, length);
+        if (Manifests.isManifest(path)
+                && System.currentTimeMillis() - input.getModificationTimeMillis() < MIN_DATED_MANIFEST_AGE_MILLIS) {
+            validators = new Validators(validators.entityTag(), null);
+        }
+        sendContent(exchange, contentType, length, validators, openFile(input));
     }
 
     /**

@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
-import io.leasefs.gateway.download.ContentTypes;
 import io.leasefs.gateway.download.DownloadHandler;
 import io.leasefs.gateway.download.RangeSender;
 import io.leasefs.http.HttpExchange;
@@ -185,7 +184,7 @@ public final class S3Handler {
                         exchange.setHeader(header, parameters.get(name));
                     }
                 });
-                RangeSender.sendFile(exchange, ContentTypes.getContentType(path), input);
+                RangeSender.sendFile(exchange, path, input);
             });
         } catch (LeaseFsException error) {
             throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY

@@ -48,7 +48,10 @@ public final class EditConditions {
             throws IOException {
         var conditions = new RequestConditions(exchange);
         try {
-            return evaluatePath(conditions, client, path);
+            Precondition precondition = evaluatePath(conditions, client, path);
+            return conditions.requiresOnlyExistence()
+                    ? Precondition.newBuilder().setAcceptsAnyInode(true).build()
+                    : precondition;
         } catch (NotFoundException _) {
             conditions.checkEdit(null);
             return null;

@@ -258,6 +258,9 @@ public final class Namespace {
     }
 
     static void checkPrecondition(FilePath path, @Nullable Inode inode, Precondition expected) throws LeaseFsException {
+        if (inode != null && expected.getAcceptsAnyInode()) {
+            return;
+        }
         boolean isUnmodified = !expected.hasLength()
                 || (inode instanceof FileInode file
                         && !file.isOpen()
