@@ -1,5 +1,6 @@
 package io.leasefs.gateway;
 
+import com.google.common.base.Stopwatch;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class GatewayNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
     private static final long WARM_UP_TIMEOUT_SECONDS = 3;
+
+    /** After {@code drain.timeout}, for the wait for key frames and then for the unread input. */
+    private static final Duration MAX_DRAIN_EXTENSION = RequestAdmission.KEY_FRAME_TIMEOUT.plusSeconds(1);
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("gateway-timer").factory());
@@ -73,11 +77,17 @@ public final class GatewayNode implements AutoCloseable {
         return router.downloads.getRepeatedLookupCount();
     }
 
-    /** Makes the readiness check fail, and waits up to {@code drain.timeout} until no upload is in progress. */
+    /**
+     * Makes the readiness check fail, and waits up to {@code drain.timeout} until no upload is in progress. It then accepts no
+     * further connection, and stores the input that the open ones have received.
+     */
     public void drainUploads() {
+        Stopwatch stopwatch = Stopwatch.createStarted();
         if (!admission.drainUploads(drainTimeout)) {
             LOG.info("Uploads remain after drain.timeout {}", Units.formatDuration(drainTimeout));
         }
+        Duration remainingTime = drainTimeout.minus(stopwatch.elapsed());
+        server.finishRequests(remainingTime, remainingTime.plus(MAX_DRAIN_EXTENSION));
     }
 
     /** Interrupts all requests. The file of each upload closes at its last complete frame. */

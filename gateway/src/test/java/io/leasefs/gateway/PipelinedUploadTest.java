@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Uploads as ffmpeg sends them: one after the other, without waiting for a response. */
 class PipelinedUploadTest extends EmbeddedGatewayTestCase {
-    private static final String FFMPEG_HEADERS =
+    static final String FFMPEG_HEADERS =
             "User-Agent: Lavf/59.27.100\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n";
 
     @Test
@@ -98,7 +98,7 @@ class PipelinedUploadTest extends EmbeddedGatewayTestCase {
         }
     }
 
-    private static String formatUpload(String path, String headers, String body) {
+    static String formatUpload(String path, String headers, String body) {
         return "PUT /files%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n%x\r\n%s\r\n0\r\n\r\n"
                 .formatted(path, gateway.token, headers, body.length(), body);
     }

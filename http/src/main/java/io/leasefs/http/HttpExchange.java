@@ -54,6 +54,9 @@ public final class HttpExchange {
     public interface BodyConsumer {
         /** {@code bytes} is valid only during the call. */
         void consumeBytes(ByteBuffer bytes) throws IOException;
+
+        /** Is called when all bytes that have arrived are consumed, before the wait for more. */
+        default void handleEmptyInput() throws IOException {}
     }
 
     public interface BodySource {
@@ -189,6 +192,7 @@ public final class HttpExchange {
         while (!isBodyComplete) {
             Content.Chunk chunk = request.read();
             if (chunk == null) {
+                consumer.handleEmptyInput();
                 try (Blocker.Runnable arrival = Blocker.runnable()) {
                     request.demand(arrival);
                     arrival.block();

@@ -59,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
     private final Server server = new Server();
     private final HttpStatistics statistics = new HttpStatistics();
     private final ArrivalOrder arrivalOrder = new ArrivalOrder();
+    private final ConnectionDrain connectionDrain = new ConnectionDrain();
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
@@ -140,6 +141,16 @@ public final class HttpServer implements AutoCloseable {
         return maxRequestCount - requestPermits.availablePermits();
     }
 
+    /**
+     * Accepts no further connection, and serves the uploads that the open ones have sent, for at most {@code timeout}. It
+     * resets a connection once it has no unread input: between two requests at once, and inside a request's body after
+     * {@code bodyTimeout}.
+     */
+    public void finishRequests(Duration bodyTimeout, Duration timeout) {
+        connector.close();
+        connectionDrain.drainConnections(connector, bodyTimeout, timeout);
+    }
+
     /** Resets all connections, and waits briefly for their handlers to return. */
     @Override
     public void close() {
@@ -180,6 +191,7 @@ public final class HttpServer implements AutoCloseable {
     private ServerConnector createConnector(ConnectionFactory... factories) {
         var newConnector = new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ -1, factories);
         newConnector.getSelectorManager().addEventListener(arrivalOrder);
+        newConnector.getSelectorManager().addEventListener(connectionDrain);
         return newConnector;
     }
 
@@ -189,7 +201,12 @@ public final class HttpServer implements AutoCloseable {
         ArrivalOrder.Arrival arrival = arrivalOrder.startRequest(
                 HttpExchange.getSocket(connection.getEndPoint()).getChannel());
         try {
-            runExchange(new HttpExchange(request, response, statistics, arrival));
+            connectionDrain.startRequest(request);
+            try {
+                runExchange(new HttpExchange(request, response, statistics, arrival));
+            } finally {
+                connectionDrain.endRequest(request);
+            }
             arrival.confirmArrival();
             idleConnections.addConnection(connection);
             statistics.recordRequest(response.getStatus(), true);

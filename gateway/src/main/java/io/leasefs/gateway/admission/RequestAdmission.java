@@ -19,7 +19,7 @@ public final class RequestAdmission {
     /** A drain lasts at least this long, so that a load balancer sees the failed readiness check. */
     private static final Duration READINESS_NOTICE_TIME = Duration.ofSeconds(2);
 
-    private static final Duration KEY_FRAME_TIMEOUT = Duration.ofSeconds(5);
+    public static final Duration KEY_FRAME_TIMEOUT = Duration.ofSeconds(5);
 
     private final int maxDownloadCount;
     private final Semaphore downloadPermits;

@@ -22,6 +22,7 @@ final class KeyFramePredictor implements SplitListener, AutoCloseable {
     private @Nullable BoundaryScanner scanner;
     private long frameCountAtKeyFrame = -1;
     private long keyFrameInterval;
+    private long frameCountAtPredictedKeyFrame;
     private boolean isKeyFrameNear;
     private long lastScanNanos;
     private long frameCountAtBurstStart;
@@ -50,7 +51,16 @@ final class KeyFramePredictor implements SplitListener, AutoCloseable {
         isKeyFrameNear = keyFrameInterval > 0
                 && framesBeforeKeyFrame > 0
                 && framesBeforeKeyFrame <= Math.max(maxBurstFrameCount, previousMaxBurstFrameCount);
-        return isKeyFrameNear && !wasKeyFrameNear;
+        if (!isKeyFrameNear || wasKeyFrameNear) {
+            return false;
+        }
+        frameCountAtPredictedKeyFrame = frameCountAtKeyFrame + keyFrameInterval;
+        return true;
+    }
+
+    /** Returns whether the key frame that {@link #scanBytes} has last announced has not started yet. */
+    boolean isPredictedKeyFramePending() {
+        return scanner != null && scanner.getFrameCount() < frameCountAtPredictedKeyFrame;
     }
 
     /** Is called when the frame after a key frame starts, before that frame is counted. */

@@ -11,6 +11,7 @@ import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Precondition;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import org.eclipse.jetty.http.HttpStatus;
@@ -99,13 +100,24 @@ public final class UploadHandler {
     private long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {
         boolean isLive = exchange.getContentLength() < 0;
         try (var predictor = new KeyFramePredictor(admission::addPredictedUploads)) {
-            writer.receiveBody(exchange, bytes -> {
-                boolean isKeyFrameNear =
-                        isLive && admission.isDraining() && predictor.scanBytes(bytes, System.nanoTime());
-                writer.writeBytes(bytes);
-                if (isKeyFrameNear && admission.hasDrainTimedOut()) {
-                    exchange.resetConnection();
-                    throw new IOException("the gateway is stopping, and has ended the upload before a key frame");
+            writer.receiveBody(exchange, new HttpExchange.BodyConsumer() {
+                boolean isResetDue;
+
+                @Override
+                public void consumeBytes(ByteBuffer bytes) throws IOException {
+                    if (isLive && admission.isDraining() && predictor.scanBytes(bytes, System.nanoTime())) {
+                        isResetDue = admission.hasDrainTimedOut();
+                    }
+                    writer.writeBytes(bytes);
+                }
+
+                /** An earlier reset would discard the frames that have arrived. */
+                @Override
+                public void handleEmptyInput() throws IOException {
+                    if (isResetDue && predictor.isPredictedKeyFramePending()) {
+                        exchange.resetConnection();
+                        throw new IOException("the gateway is stopping, and has ended the upload before a key frame");
+                    }
                 }
             });
             beforeClose.run();
