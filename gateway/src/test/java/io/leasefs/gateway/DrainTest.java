@@ -72,7 +72,7 @@ class DrainTest extends EmbeddedGatewayTestCase {
     @Test
     void storesLiveUploadThatWaitsInTheSocketAtTheTimeout() throws Exception {
         String liveUpload = formatUpload("/backlog/live", FFMPEG_HEADERS, "a line of text\n");
-        try (AutoCloseable _ = gateway.overrideSettings("drain.timeout=10ms")) {
+        try (AutoCloseable _ = gateway.overrideSettings("")) {
             gateway.putFile("/backlog/session", new byte[1]);
             // The manifest waits for the earlier connection, which delays the upload that follows it.
             try (RawConnection _ = gateway.openConnection();
@@ -81,7 +81,7 @@ class DrainTest extends EmbeddedGatewayTestCase {
                 assertThat(connection.readStatus()).isEqualTo(200);
                 connection.writeText(formatUpload("/backlog/a.m3u8", FFMPEG_HEADERS, "#EXTM3U")
                         + liveUpload.substring(0, liveUpload.length() - "0\r\n\r\n".length()));
-                gateway.getNode().drainUploads();
+                gateway.getNode().getServer().finishRequests(Duration.ZERO, Duration.ofSeconds(120));
                 gateway.getNode().close();
             }
         }

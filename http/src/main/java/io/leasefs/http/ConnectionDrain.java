@@ -57,7 +57,9 @@ final class ConnectionDrain implements SelectorManager.AcceptListener {
                 mayHaveInput && elapsedNanos < timeout.toNanos();
                 elapsedNanos = System.nanoTime() - startNanos) {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-            mayHaveInput = !pendingChannels.isEmpty();
+            // A handler stores its input after its connection has been reset too.
+            mayHaveInput = !pendingChannels.isEmpty()
+                    || !methodsBySocket.values().stream().allMatch("GET"::equals);
             for (EndPoint endPoint : connector.getConnectedEndPoints()) {
                 SocketChannelEndPoint socket = HttpExchange.getSocket(endPoint);
                 mayHaveInput |= !"GET".equals(methodsBySocket.get(socket));
