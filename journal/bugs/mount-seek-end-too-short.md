@@ -12,6 +12,6 @@ recovery, because an open must serve the proven bytes; every call that reports a
 **Wrong guess:** that a store of no bytes raises the length. A new node per lookup was rejected, since concurrent walks would
 invalidate each other's entries without bound.
 
-**Cost.** One small read per `stat` that finds growth in a file with a descriptor. If that byte is unreadable for 1 s, the store is skipped.
+**Cost.** One small read per `stat` that finds growth in a file with a descriptor.
 
 **Tests.** `MountRaceTest.seekToEndIncludesFlushIfOlderLookupArrivesDuringIt` and `NodeTableTest.lowerBoundDoesNotShortenLiveFile`.

@@ -81,7 +81,12 @@ public final class InodeClient {
         input.getReader().raiseLength(status.length());
     }
 
-    /** Returns the byte at {@code offset}, which must be below the known length, or fails after {@code timeout}. */
+    /** Returns the byte at {@code offset}, which must be below the known length. */
+    public byte readByte(LeaseFsInputStream input, long offset) throws IOException {
+        return readByte(input, offset, pickReaderGroup().getOperationTimeout());
+    }
+
+    /** Like the method above, but fails after {@code timeout}. */
     public byte readByte(LeaseFsInputStream input, long offset, Duration timeout) throws IOException {
         ByteBuffer target = ByteBuffer.allocate(1);
         int byteCount = waitForResult(input.getReader().read(offset, target, timeout));

@@ -3,7 +3,6 @@ package io.leasefs.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
@@ -13,7 +12,6 @@ import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,11 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One directory of a cluster as a read-only file system. The kernel caches no name, so each step of a path asks the leader, and
- * everything after the lookup goes by id. It caches the attributes of directories and closed files for a second.
+ * everything after the lookup goes by id. It caches no attributes either.
  */
 public final class ClusterFileSystem implements FuseOperations {
-    private static final Duration CACHE_TIMEOUT = Duration.ofSeconds(1);
-
     /** How long a read that can return known bytes waits to learn whether more follow. */
     private static final Duration OPTIONAL_REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
@@ -89,9 +85,9 @@ public final class ClusterFileSystem implements FuseOperations {
         long directoryId = translateErrors(ErrnoException.ENOENT, () -> getDirectoryId(parentNodeId));
         FileStatus status = translateErrors(ErrnoException.ENOENT, () -> getProvenEntryStatus(directoryId, name));
         if (status.isDirectory()) {
-            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status, requestNanos);
+            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status);
         }
-        return createAttributes(nodes.recordLookup(directoryId, status), requestNanos);
+        return createAttributes(nodes.recordLookup(directoryId, status, requestNanos));
     }
 
     @Override
@@ -106,7 +102,7 @@ public final class ClusterFileSystem implements FuseOperations {
         if (NodeTable.isDirectoryNode(nodeId)) {
             FileStatus status =
                     translateErrors(ErrnoException.ESTALE, () -> client.getEntryStatus(getDirectoryId(nodeId), ""));
-            return createAttributes(nodeId, status, requestNanos);
+            return createAttributes(nodeId, status);
         }
         Node node = nodes.getNode(nodeId);
         if (node.identity.isGrowing()) {
@@ -114,10 +110,10 @@ public final class ClusterFileSystem implements FuseOperations {
             FileStatus status = translateErrors(
                     ErrnoException.ESTALE,
                     () -> servesPrefixes ? client.getProvenFileStatus(fileId) : client.getFileStatus(fileId));
-            node.updateStatus(status);
+            node.updateStatus(status, requestNanos);
             raiseLengths(node, status, kernelFile);
         }
-        return createAttributes(node, requestNanos);
+        return createAttributes(node);
     }
 
     /** The lookup of this open has just found the node, so the open takes effect at that moment, whatever has changed since. */
@@ -219,14 +215,19 @@ public final class ClusterFileSystem implements FuseOperations {
             }
             byte lastByte;
             try {
-                lastByte = client.readByte(input, length - 1, OPTIONAL_READ_TIMEOUT);
+                lastByte = servesPrefixes
+                        ? client.readByte(input, length - 1, OPTIONAL_READ_TIMEOUT)
+                        : client.readByte(input, length - 1);
             } catch (LeaseFsException error) {
-                // A stat must not fail for unreadable content. Any other error may be that of a stream that was just
-                // closed.
-                if (error.getCode() == ErrorCode.TIMEOUT) {
+                if (!node.openStreams.contains(input)) {
+                    // The stream was closed during the read.
+                    continue;
+                }
+                // Without the byte, the kernel may keep an older length, which only a prefix may have.
+                if (servesPrefixes) {
                     return;
                 }
-                continue;
+                throw error;
             }
             kernelFile.raiseLength(length, lastByte);
             node.kernelLength.accumulateAndGet(length, Math::max);
@@ -259,30 +260,13 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    private static Attributes createAttributes(Node node, long requestNanos) {
-        FileStatus status = node.getStatus();
-        return node.identity.isGrowing()
-                ? new Attributes(
-                        node.id,
-                        status.inodeId(),
-                        false,
-                        status.length(),
-                        status.modificationTimeMillis(),
-                        Duration.ZERO)
-                : createAttributes(node.id, status, requestNanos);
+    private static Attributes createAttributes(Node node) {
+        return createAttributes(node.id, node.getStatus());
     }
 
-    /** @param requestNanos the {@link System#nanoTime} before {@code status} was requested */
-    private static Attributes createAttributes(long nodeId, FileStatus status, long requestNanos) {
-        Duration cacheTimeout =
-                Comparators.max(Duration.ZERO, CACHE_TIMEOUT.minusNanos(System.nanoTime() - requestNanos));
+    private static Attributes createAttributes(long nodeId, FileStatus status) {
         return new Attributes(
-                nodeId,
-                status.inodeId(),
-                status.isDirectory(),
-                status.length(),
-                status.modificationTimeMillis(),
-                cacheTimeout);
+                nodeId, status.inodeId(), status.isDirectory(), status.length(), status.modificationTimeMillis());
     }
 
     /** @param absentErrno the errno for a path that no longer names, or never named, what the call expects */

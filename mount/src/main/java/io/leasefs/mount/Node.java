@@ -40,8 +40,10 @@ final class Node {
     long lookupCount;
 
     private FileStatus status;
+    private long statusRequestNanos;
 
-    Node(long id, long directoryId, FileStatus status) {
+    Node(long id, long directoryId, FileStatus status, long requestNanos) {
+        this.statusRequestNanos = requestNanos;
         this.id = id;
         this.directoryId = directoryId;
         this.identity = Identity.fromStatus(status);
@@ -52,10 +54,17 @@ final class Node {
         return status;
     }
 
-    /** Ignores a status with a shorter length, which is late or a lower bound: the kernel would truncate the file to it. */
-    synchronized void updateStatus(FileStatus newStatus) {
-        if (newStatus.length() >= status.length()) {
+    /**
+     * Ignores a status with a shorter length, which is late or a lower bound: the kernel would truncate the file to it. Of two
+     * with equal lengths, the one that was requested later stays.
+     *
+     * @param requestNanos the {@link System#nanoTime} before {@code newStatus} was requested
+     */
+    synchronized void updateStatus(FileStatus newStatus, long requestNanos) {
+        if (newStatus.length() > status.length()
+                || (newStatus.length() == status.length() && requestNanos - statusRequestNanos >= 0)) {
             status = newStatus;
+            statusRequestNanos = requestNanos;
         }
     }
 }

@@ -40,11 +40,11 @@ final class NodeTable {
         return new ErrnoException(ErrnoException.ESTALE, "node " + nodeId + " was evicted");
     }
 
-    synchronized Node recordLookup(long directoryId, FileStatus status) {
+    synchronized Node recordLookup(long directoryId, FileStatus status, long requestNanos) {
         Node node = nodesByIdentity.computeIfAbsent(
-                Node.Identity.fromStatus(status), _ -> new Node(lastId += 2, directoryId, status));
+                Node.Identity.fromStatus(status), _ -> new Node(lastId += 2, directoryId, status, requestNanos));
         nodesById.put(node.id, node);
-        node.updateStatus(status);
+        node.updateStatus(status, requestNanos);
         node.lookupCount++;
         markUsed(node);
         return node;

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
@@ -14,6 +15,7 @@ import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes the cluster between the computation of a reply and its arrival in the kernel. */
 class MountRaceTest {
@@ -85,8 +89,9 @@ class MountRaceTest {
         }
     }
 
-    @Test
-    void seekToEndIncludesFlushIfOlderLookupArrivesDuringIt() throws Throwable {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seekToEndIncludesFlushIfOlderLookupArrivesDuringIt(boolean isContentDelayed) throws Throwable {
         try (LeaseFsOutputStream output = client.createFile("/live");
                 Arena arena = Arena.ofConfined()) {
             output.write(new byte[100]);
@@ -105,22 +110,39 @@ class MountRaceTest {
                 lookupComputed.get();
                 output.write(new byte[100]);
                 output.flush();
+                Thread restart = Thread.ofPlatform().unstarted(this::restartChunkServersAfterDelay);
+                if (isContentDelayed) {
+                    // The leader then knows the length.
+                    output.close();
+                    cluster.getChunkServers().forEach(ChunkServerNode::close);
+                    restart.start();
+                }
                 hooks.put("getAttributes", () -> {
                     lookupReleased.complete(true);
                     lookup.join();
                 });
 
-                assertThat(callFunction(
-                                "lseek",
-                                FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
-                                descriptor,
-                                0L,
-                                SEEK_END))
-                        .isEqualTo(200L);
+                Object length = callFunction(
+                        "lseek",
+                        FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
+                        descriptor,
+                        0L,
+                        SEEK_END);
+                restart.join();
+                assertThat(length).isEqualTo(200L);
             } finally {
                 lookupReleased.complete(true);
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
+        }
+    }
+
+    private void restartChunkServersAfterDelay() {
+        try {
+            Thread.sleep(3000);
+            cluster.restartChunkServers();
+        } catch (IOException | InterruptedException error) {
+            throw new IllegalStateException(error);
         }
     }
 

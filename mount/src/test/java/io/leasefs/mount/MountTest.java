@@ -1,6 +1,5 @@
 package io.leasefs.mount;
 
-import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.testkit.Programs.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,8 +135,10 @@ class MountTest {
 
     @Test
     void mountPointShowsTheCurrentModificationTime() throws Exception {
-        client.setModificationTime("/", 5000);
-        waitUntil("the mount point has the new time", () -> mount.toFile().lastModified() == 5000);
+        for (long timeMillis = 5000; timeMillis < 10_000; timeMillis += 1000) {
+            client.setModificationTime("/", timeMillis);
+            assertThat(mount.toFile().lastModified()).isEqualTo(timeMillis);
+        }
     }
 
     @Test
@@ -190,7 +191,7 @@ class MountTest {
         var content = new SeededContent(12);
         writeFile("/unordered", content.generateBytes(0, 2_000_000));
         try (LeaseFsInputStream input = client.openFile("/unordered")) {
-            var file = new OpenFile(new Node(2, 1, client.getStatus("/unordered")), input, ByteBuffer.allocate(0));
+            var file = new OpenFile(new Node(2, 1, client.getStatus("/unordered"), 0), input, ByteBuffer.allocate(0));
             for (int offset : List.of(0, 300_000, 100_000, 200_000, 250_000, 1_900_000, 50_000)) {
                 ByteBuffer target = ByteBuffer.allocate(100_000);
                 file.readBytes(offset, target);

@@ -33,10 +33,24 @@ class NodeTableTest {
         assertThat(lookUpLiveFile(10, 0).getStatus().length()).isEqualTo(1000);
     }
 
+    @Test
+    void lateLookupDoesNotReplaceNewerTime() {
+        lookUpLiveFile(10, 0, 2);
+
+        assertThat(lookUpLiveFile(10, 0, 1).getStatus().modificationTimeMillis())
+                .isEqualTo(2);
+    }
+
     private Node lookUpLiveFile(long fileId, long length) {
+        return lookUpLiveFile(fileId, length, 0);
+    }
+
+    /** {@code time} is both the modification time and the time of the request. */
+    private Node lookUpLiveFile(long fileId, long length, long time) {
         return nodes.recordLookup(
                 1,
                 new FileStatus(
-                        "a", fileId, false, length, true, true, false, 0, 1, 1, FileHealth.getDefaultInstance()));
+                        "a", fileId, false, length, true, true, false, time, 1, 1, FileHealth.getDefaultInstance()),
+                time);
     }
 }

@@ -2,7 +2,6 @@ package io.leasefs.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -32,7 +31,6 @@ final class FuseCallbacks {
 
     private static final int ENTRY_BYTES = 176;
     private static final int ENTRY_STAT_OFFSET = 16;
-    private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
     private static final int BUFFER_VECTOR_BYTES = 64;
 
     private static final MemoryLayout FILE_INFO = ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(3, JAVA_LONG));
@@ -114,7 +112,6 @@ final class FuseCallbacks {
             MemorySegment entry = arena.allocate(ENTRY_BYTES, Long.BYTES);
             entry.set(JAVA_LONG, 0, attributes.nodeId());
             fillStat(entry.asSlice(ENTRY_STAT_OFFSET, STAT_BYTES), attributes);
-            entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, getTimeoutSeconds(attributes));
             if (library.replyEntry.callWith(request, entry) != 0) {
                 operations.forgetNode(attributes.nodeId(), 1);
             }
@@ -132,7 +129,7 @@ final class FuseCallbacks {
                     nodeId, (length, lastByte) -> raiseKernelLength(arena, nodeId, length, lastByte));
             MemorySegment stat = arena.allocate(STAT_BYTES, Long.BYTES);
             fillStat(stat, attributes);
-            library.replyAttributes.callWith(request, stat, getTimeoutSeconds(attributes));
+            library.replyAttributes.callWith(request, stat, /* timeoutSeconds */ 0.0);
         });
     }
 
@@ -251,9 +248,5 @@ final class FuseCallbacks {
 
     private static long getHandleId(MemorySegment fileInfo) {
         return fileInfo.get(JAVA_LONG, FILE_HANDLE_OFFSET);
-    }
-
-    private static double getTimeoutSeconds(Attributes attributes) {
-        return attributes.cacheTimeout().toMillis() / 1e3;
     }
 }

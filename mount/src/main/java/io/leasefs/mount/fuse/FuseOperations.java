@@ -2,7 +2,6 @@ package io.leasefs.mount.fuse;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,18 +12,11 @@ public interface FuseOperations {
     long ROOT_NODE_ID = 1;
 
     /**
-     * The state of a node.
+     * The state of a node. The kernel caches neither it nor the name that led to the node.
      *
      * @param inodeNumber what {@code stat} shows, which need not be unique among nodes
-     * @param cacheTimeout how long the kernel may keep these values. It never keeps the name that led to the node.
      */
-    record Attributes(
-            long nodeId,
-            long inodeNumber,
-            boolean isDirectory,
-            long length,
-            long modificationTimeMillis,
-            Duration cacheTimeout) {}
+    record Attributes(long nodeId, long inodeNumber, boolean isDirectory, long length, long modificationTimeMillis) {}
 
     /** An open file. If it {@code isCached}, the kernel keeps its bytes in the page cache, and they must never change. */
     record FileHandle(long handleId, boolean isCached) {}

@@ -78,6 +78,13 @@ public final class EmbeddedCluster implements AutoCloseable {
         return chunkServers;
     }
 
+    /** Starts the chunk servers again, on new addresses, after the caller has closed them. */
+    public void restartChunkServers() throws IOException {
+        for (int index = 0; index < chunkServers.size(); index++) {
+            chunkServers.set(index, startChunkServer("chunk-" + (index + 1)));
+        }
+    }
+
     public NodeCredentials loadCredentials(NodeRole role) throws IOException {
         return NodeCredentials.load(directory.resolve(role.toString()), role);
     }
