@@ -10,3 +10,9 @@
 - **Cost:** One fragment's bytes are stored twice per roll-over. After a kill, the next file repeats less than one fragment.
 - **Test:** `StreamSplitterTest#rollsOverAtKeyFramesInsideFragments`,
   `repeatsLessThanOneFragmentPerCrashIfKeyFramesAreInsideFragments` and `keepsHeaderOfStreamWithoutSecondKeyFrame`.
+
+**Still open.** After a crash, the next file repeats the frames from the last key frame to the end of its fragment: 61 of 1,500 frames
+over six kills and two stops in one load. Every flush point of such a stream lies inside a group of pictures, a recovery can end the file at
+any of them, and a visible `moof` box cannot change. A fix would have to rewrite every fragment with a key frame as two, which moves
+samples, whereas the spool only replaces bytes in place. That was not attempted.
+`StreamSplitterTest#repeatsNoFrameAfterCrashIfKeyFramesAreInsideFragments` shows it.

@@ -21,9 +21,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamSplitterTest extends SimulatedRecorder {
@@ -218,6 +221,70 @@ class StreamSplitterTest extends SimulatedRecorder {
         assertThat(decodeAllFiles())
                 .hasSizeGreaterThanOrEqualTo(50 + STEP_COUNT)
                 .endsWith(decodeFrames(ByteString.copyFrom(clip)).toArray(String[]::new));
+    }
+
+    static Stream<Arguments> listFormatChanges() {
+        return Stream.of(FRAGMENTED_MP4, MATROSKA)
+                .flatMap(format -> Stream.of(60, STEP_COUNT)
+                        .flatMap(stepCount -> Stream.of(
+                                Arguments.of(MPEG_TS, format, stepCount), Arguments.of(format, MPEG_TS, stepCount))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFormatChanges")
+    void startsNewFileIfEncoderRestartsWithAnotherFormat(String firstFormat, String secondFormat, int firstStepCount)
+            throws Exception {
+        byte[] firstClip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + firstFormat);
+        byte[] secondClip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + secondFormat);
+        for (int step = 0; step < firstStepCount + STEP_COUNT; step++) {
+            addStep(
+                    step < firstStepCount ? firstClip : secondClip,
+                    step < firstStepCount ? step : step - firstStepCount);
+            uploadSpool();
+            if (step == firstStepCount + 90) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        List<String> frames = decodeAllFiles();
+        List<String> secondFrames = decodeFrames(ByteString.copyFrom(secondClip));
+        assertThat(frames).endsWith(secondFrames.toArray(String[]::new));
+        assertThat(frames.subList(0, frames.size() - secondFrames.size()))
+                .hasSizeGreaterThanOrEqualTo(firstStepCount == STEP_COUNT ? STEP_COUNT : 50)
+                .isSubsetOf(decodeFrames(ByteString.copyFrom(firstClip)));
+    }
+
+    @Test
+    void keepsTransportStreamThatCarriesMp4HeaderInOneFile() throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
+        byte[] payload = Clips.encodeClip(1, H264_AND_AAC + FRAGMENTED_MP4);
+        ByteString nullPacket = ByteString.fromHex("471fff10").concat(ByteString.copyFrom(payload, 0, 184));
+        int offset = Clips.findVideoFrames(clip).get(30);
+        ByteString stream = ByteString.copyFrom(List.of(
+                ByteString.copyFrom(clip, 0, offset),
+                nullPacket,
+                ByteString.copyFrom(clip, offset, clip.length - offset)));
+        splitter.addBytes(stream.asReadOnlyByteBuffer());
+        finishRecording();
+
+        assertThat(filesById.values()).containsExactly(stream);
+    }
+
+    @Test
+    @ExpectedFailure("if MP4 fragments do not start at key frames, the file after a crash repeats part of a fragment")
+    void repeatsNoFrameAfterCrashIfKeyFramesAreInsideFragments() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == 70 || step == 130) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).hasSize(STEP_COUNT);
     }
 
     @ParameterizedTest

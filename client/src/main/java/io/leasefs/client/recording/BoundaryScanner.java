@@ -85,10 +85,18 @@ public final class BoundaryScanner {
             int startIndex = (int) Math.max(0, start.offset() - offset);
             int endIndex = (int) (start.offset() + start.signature().remaining() - offset);
             parseBytes(part.slice(0, startIndex));
-            if (start.offset() == 0 || !mayStreamStart() || isEmbedded(start)) {
-                parseBytes(part.slice(startIndex, endIndex - startIndex));
+            ByteBuffer signatureEnd = part.slice(startIndex, endIndex - startIndex);
+            if (start.offset() == 0 || !mayStreamStart()) {
+                parseBytes(signatureEnd);
+            } else if (start.format() != ContainerFormat.MPEG_TS
+                    && getFormat() == ContainerFormat.MPEG_TS
+                    && parser instanceof TransportStreamParser transportStream) {
+                parseBytes(signatureEnd);
+                startStreamUnlessPayload(transportStream, start);
+            } else if (isEmbedded(start)) {
+                parseBytes(signatureEnd);
             } else {
-                startStream(start);
+                startStream(start, isTruncated() ? getBoundary() : offset);
             }
             unscanned.position(unscanned.position() + endIndex);
         }
@@ -105,23 +113,39 @@ public final class BoundaryScanner {
 
     private boolean mayStreamStart() {
         return results.hasListener()
-                ? getFormat() != ContainerFormat.MPEG_TS
-                : offset < MAX_PREFIX_BYTES
+                || (offset < MAX_PREFIX_BYTES
                         && !(parser instanceof ElementParser)
-                        && getFormat() == ContainerFormat.UNSTRUCTURED;
+                        && getFormat() == ContainerFormat.UNSTRUCTURED);
     }
 
-    /** Returns whether the header at {@code start} is the content of an attachment, or of binary data without a format. */
+    /**
+     * Returns whether the header at {@code start} is the content of an attachment or of binary data without a format, or has
+     * tables that a {@link TransportStreamParser} finds by itself.
+     */
     private boolean isEmbedded(StreamStart start) {
-        return parser instanceof ElementParser ? parser.isInsideAttachment() : firstZeroOffset < start.offset();
+        return parser instanceof ElementParser
+                ? parser.isInsideAttachment()
+                : start.format() == ContainerFormat.MPEG_TS || firstZeroOffset < start.offset();
     }
 
-    private void startStream(StreamStart start) {
-        results.addStreamStart(start.offset(), Math.min(start.offset(), isTruncated() ? getBoundary() : offset));
+    /** A header ends MPEG-TS only if no packets follow it, which the parser can tell two packets later. */
+    private void startStreamUnlessPayload(TransportStreamParser transportStream, StreamStart start) {
+        if (transportStream.isSynchronized()) {
+            startFinder.extendSignature(start);
+        } else {
+            startStream(
+                    start, transportStream.getLastPacketEndOffset() > start.offset() ? getBoundary() : start.offset());
+        }
+    }
+
+    private void startStream(StreamStart start, long previousEndOffset) {
+        results.addStreamStart(start.offset(), Math.min(start.offset(), previousEndOffset));
         offset = start.offset() + start.signature().remaining();
-        parser = start.format() == ContainerFormat.MATROSKA
-                ? new MatroskaParser(results, start.offset())
-                : new FragmentedMp4Parser(results, start.offset());
+        parser = switch (start.format()) {
+            case MATROSKA -> new MatroskaParser(results, start.offset());
+            case FRAGMENTED_MP4 -> new FragmentedMp4Parser(results, start.offset());
+            case MPEG_TS, UNSTRUCTURED -> new TransportStreamParser(results);
+        };
         parser.parseBytes(start.signature());
     }
 

@@ -66,7 +66,7 @@ final class KeyFrameFinder {
                 packet.getContinuityCounter(),
                 layout);
         framePrefix.clear();
-        isFrameStartRefuted = stream.getUnitOffset() < Multiplex.MIN_STREAM_BYTES;
+        isFrameStartRefuted = stream.getUnitOffset() - results.getLastStreamStartOffset() < Multiplex.MIN_STREAM_BYTES;
     }
 
     void addPayload(TransportPacket packet) {

@@ -172,7 +172,7 @@ final class Multiplex {
         while (!candidates.isEmpty() && candidates.getFirst() < refutableOffset) {
             long boundary = candidates.removeFirst();
             primaryFrameCountSinceBoundary = 0;
-            if (boundary >= MIN_STREAM_BYTES) {
+            if (boundary - results.getLastStreamStartOffset() >= MIN_STREAM_BYTES) {
                 results.addBoundary(boundary);
             }
         }

@@ -48,6 +48,10 @@ final class ScanResults {
         boundary = Math.max(boundary, offset);
     }
 
+    long getLastStreamStartOffset() {
+        return lastStreamStartOffset;
+    }
+
     long getFirstKeyFrameOffset() {
         return firstKeyFrameOffset;
     }

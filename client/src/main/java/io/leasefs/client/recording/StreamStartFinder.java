@@ -1,11 +1,14 @@
 package io.leasefs.client.recording;
 
+import static io.leasefs.client.recording.TransportPacket.PACKET_BYTES;
+
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the start of an MP4 or Matroska stream at any offset, also inside the declared body of an element. It requires the
- * first element and the type of the second, because frames of JPEG 2000 and AVIF have an {@code ftyp} box too.
+ * first element and the type of the second, because frames of JPEG 2000 and AVIF have an {@code ftyp} box too. It also
+ * finds each table with which MPEG-TS of 188-byte packets can start.
  */
 final class StreamStartFinder {
     /** @param signature the bytes from {@code offset} to the last one that the finder has consumed */
@@ -17,10 +20,20 @@ final class StreamStartFinder {
     private static final int MIN_FTYP_BYTES = 16;
     private static final int FREE = 0x66726565;
 
+    /** The first three bytes of a packet that starts the program association table, or the service description table. */
+    private static final int PAT_START = 0x474000;
+
+    private static final int SDT_START = 0x474011;
+    private static final int PACKET_START_MASK = 0xFFFFFF;
+    private static final int SDT_TABLE_ID = 0x42;
+    private static final int SECTION_SYNTAX_FLAG = 0x80;
+    private static final int TRANSPORT_SIGNATURE_BYTES = 2 * PACKET_BYTES + TransportPacket.HEADER_BYTES + 2;
+
     private final ByteBuffer signature = ByteBuffer.allocate(MAX_SIGNATURE_BYTES);
     private ContainerFormat format = ContainerFormat.UNSTRUCTURED;
     private long lastEightBytes = -1;
     private long nextOffset;
+    private boolean isExtended;
 
     /** Consumes {@code bytes}, which start at the stream offset {@code offset}, up to the end of the first signature. */
     @Nullable
@@ -40,17 +53,25 @@ final class StreamStartFinder {
             if ((lastBytes & FTYP_MASK) == FragmentedMp4Parser.FTYP && lastBytes >>> Integer.SIZE >= MIN_FTYP_BYTES) {
                 format = ContainerFormat.FRAGMENTED_MP4;
                 signature.clear().putLong(lastBytes);
+                isExtended = false;
                 isCollecting = true;
             } else if ((int) lastBytes == MatroskaParser.EBML) {
                 format = ContainerFormat.MATROSKA;
                 signature.clear().putInt(MatroskaParser.EBML);
+                isExtended = false;
                 isCollecting = true;
             } else if (isCollecting) {
                 isFound = isSignatureComplete(signature.put(value).duplicate().flip(), (int) lastBytes);
-                isCollecting = signature.hasRemaining();
+                isCollecting = signature.position()
+                        < (format == ContainerFormat.MPEG_TS ? TRANSPORT_SIGNATURE_BYTES : MAX_SIGNATURE_BYTES);
                 if (!isCollecting && !isFound) {
                     signature.clear();
                 }
+            } else if ((lastBytes & PACKET_START_MASK) == PAT_START || (lastBytes & PACKET_START_MASK) == SDT_START) {
+                format = ContainerFormat.MPEG_TS;
+                signature.clear().put(TransportPacket.SYNC_BYTE).putShort((short) lastBytes);
+                isExtended = false;
+                isCollecting = true;
             }
         }
         lastEightBytes = lastBytes;
@@ -65,7 +86,37 @@ final class StreamStartFinder {
         return start;
     }
 
+    /** Reports the last result again once it has {@link #MAX_SIGNATURE_BYTES}, unless it already has. */
+    void extendSignature(StreamStart start) {
+        if (start.signature().limit() < MAX_SIGNATURE_BYTES) {
+            signature.position(start.signature().limit());
+            isExtended = true;
+        }
+    }
+
+    private static boolean startsTransportStream(ByteBuffer bytes) {
+        for (int index = 0; index < bytes.limit(); index += PACKET_BYTES) {
+            if (!new TransportPacket(bytes, index).isWellFormed()) {
+                return false;
+            }
+        }
+        var packet = new TransportPacket(bytes, 0);
+        if (packet.getPayloadBytes() < 3) {
+            return false;
+        }
+        ByteBuffer payload = packet.getPayload().slice();
+        return payload.get(0) == 0
+                && payload.get(1) == (packet.getPid() == TransportPacket.PAT_PID ? 0 : SDT_TABLE_ID)
+                && (payload.get(2) & SECTION_SYNTAX_FLAG) != 0;
+    }
+
     private boolean isSignatureComplete(ByteBuffer bytes, int lastFourBytes) {
+        if (isExtended) {
+            return bytes.limit() == MAX_SIGNATURE_BYTES;
+        }
+        if (format == ContainerFormat.MPEG_TS) {
+            return bytes.limit() == TRANSPORT_SIGNATURE_BYTES && startsTransportStream(bytes);
+        }
         if (format == ContainerFormat.FRAGMENTED_MP4) {
             return bytes.limit() == bytes.getInt(0) + Mp4Box.HEADER_BYTES
                     && (lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE);

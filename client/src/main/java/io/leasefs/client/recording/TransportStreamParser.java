@@ -55,6 +55,7 @@ final class TransportStreamParser implements ContainerParser {
 
     TransportStreamParser(ScanResults results) {
         this.results = results;
+        this.offset = results.getLastStreamStartOffset();
         this.multiplex = new Multiplex(results);
         this.nextCounters = new byte[results.hasListener() ? TransportPacket.NULL_PID : 0];
     }
@@ -163,6 +164,14 @@ final class TransportStreamParser implements ContainerParser {
         return layout != null && window.position() > 0;
     }
 
+    boolean isSynchronized() {
+        return layout != null;
+    }
+
+    long getLastPacketEndOffset() {
+        return lastPacketEndOffset;
+    }
+
     /** Consumes whole packets, until one lacks its sync byte. */
     private void parsePackets(ByteBuffer bytes) {
         while (layout != null && bytes.remaining() >= layout.totalBytes) {
@@ -207,7 +216,8 @@ final class TransportStreamParser implements ContainerParser {
                     layout = candidate;
                     return true;
                 }
-                hasSignature = offset == 0 && (isSignature(0) || isSignature(MAX_PREFIX_BYTES));
+                hasSignature = offset == results.getLastStreamStartOffset()
+                        && (isSignature(0) || isSignature(MAX_PREFIX_BYTES));
                 return false;
             }
         }
