@@ -1,6 +1,7 @@
 package io.leasefs.cli.admin;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.metadata.raft.backup.BackupFile;
 import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.protocol.wire.AdminRequest;
@@ -20,7 +21,8 @@ final class BackupCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
-        Path directory = file.toAbsolutePath().resolveSibling("");
+        Path targetFile = PrivateFiles.resolveSymbolicLink(file);
+        Path directory = targetFile.toAbsolutePath().resolveSibling("");
         if (!Files.isDirectory(directory) || (Files.exists(file) && !Files.isRegularFile(file))) {
             throw new IOException(file + " must be a regular file in an existing directory");
         }
@@ -33,7 +35,7 @@ final class BackupCommand extends ConnectedCommand {
         }
         BackupFile.verifyBackup(temporaryFile, connection.getClusterId());
         DurableFiles.syncPath(temporaryFile);
-        DurableFiles.renamePath(temporaryFile, file);
+        DurableFiles.renamePath(temporaryFile, targetFile);
     }
 
     private static void downloadImage(AdminConnection connection, OutputStream output) throws IOException {

@@ -13,9 +13,24 @@ import java.nio.file.attribute.PosixFilePermissions;
 public final class PrivateFiles {
     private PrivateFiles() {}
 
+    /**
+     * Returns the path that a rename must replace in order to write {@code file}. A link whose target is missing is refused,
+     * because its disk may not be mounted.
+     */
+    public static Path resolveSymbolicLink(Path file) throws IOException {
+        if (!Files.isSymbolicLink(file)) {
+            return file;
+        }
+        if (!Files.exists(file)) {
+            throw new IOException(file + " is a symbolic link whose target does not exist");
+        }
+        return file.toRealPath();
+    }
+
     /** Replaces {@code file} atomically and durably. At no time can anyone but its owner read it. */
     public static void writeText(Path file, String text) throws IOException {
-        Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
+        Path targetFile = resolveSymbolicLink(file);
+        Path directory = Files.createDirectories(targetFile.toAbsolutePath().getParent());
         Path temporaryFile = Files.createTempFile(
                 directory,
                 file.getFileName().toString(),
@@ -23,7 +38,7 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             Files.writeString(temporaryFile, text, WRITE, SYNC);
-            DurableFiles.renamePath(temporaryFile, file);
+            DurableFiles.renamePath(temporaryFile, targetFile);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -1,6 +1,7 @@
 package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ClientCommand;
+import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.protocol.FilePath;
@@ -110,7 +111,7 @@ public final class GetCommand extends ClientCommand {
             // Opening the path would give another file offset than the caller's.
             copier.copyBytes(input, stdout);
         } else if (!Files.exists(localFile)) {
-            replaceFile(input, localFile.toAbsolutePath());
+            replaceFile(input, PrivateFiles.resolveSymbolicLink(localFile).toAbsolutePath());
         } else if (DESCRIPTOR_PATH.matcher(localFile.toString()).matches()) {
             // The caller keeps writing to this descriptor, so its file must be neither replaced nor truncated.
             try (OutputStream output = Files.newOutputStream(localFile, StandardOpenOption.APPEND)) {
