@@ -111,7 +111,7 @@ public final class UploadHandler {
                     writer.writeBytes(bytes);
                 }
 
-                /** An earlier reset would discard the frames that have arrived. */
+                // An earlier reset would discard the frames that have arrived.
                 @Override
                 public void handleEmptyInput() throws IOException {
                     if (isResetDue && predictor.isPredictedKeyFramePending()) {
