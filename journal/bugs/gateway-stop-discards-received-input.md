@@ -11,7 +11,8 @@ for more. An upload that starts meanwhile gets the rest of `drain.timeout`. The 
 and is postponed to the next key frame if that input had the predicted one. Reporting the end of input from the socket was rejected:
 TLS reads the socket before it decrypts the records that it has buffered.
 
-**Cost.** A stop takes up to 6 s after `drain.timeout`, in place of 5 s. Input that is unread by then is still lost.
+**Cost.** A stop takes up to 6 s after `drain.timeout`, in place of 5 s. Input that is unread by then is still lost: on an overloaded machine,
+13 of 50 segments in one of two runs.
 
 **Tests.** `DrainTest.storesPipelinedUploadsThatWaitInTheSocket`, `storesLiveUploadThatWaitsInTheSocketAtTheTimeout` and
 `storesFramesThatArriveWithThePredictedOne` failed before.

@@ -81,7 +81,7 @@ class DrainTest extends EmbeddedGatewayTestCase {
                 assertThat(connection.readStatus()).isEqualTo(200);
                 connection.writeText(formatUpload("/backlog/a.m3u8", FFMPEG_HEADERS, "#EXTM3U")
                         + liveUpload.substring(0, liveUpload.length() - "0\r\n\r\n".length()));
-                gateway.getNode().getServer().finishRequests(Duration.ZERO, Duration.ofSeconds(120));
+                gateway.getNode().getServer().finishRequests(Duration.ZERO, Duration.ofMinutes(2));
                 gateway.getNode().close();
             }
         }
@@ -106,7 +106,7 @@ class DrainTest extends EmbeddedGatewayTestCase {
             assertThat(gateway.getNode().getAdmission().drainUploads(Duration.ZERO))
                     .isFalse();
             upload.writeBytes(chunks.toByteArray());
-            gateway.getNode().getServer().finishRequests(Duration.ZERO, Duration.ofSeconds(60));
+            gateway.getNode().getServer().finishRequests(Duration.ZERO, Duration.ofMinutes(1));
         }
 
         assertThat(gateway.readWhenClosed("/burst.ts").length).isGreaterThan(frameOffsets.get(18));
