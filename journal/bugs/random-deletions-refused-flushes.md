@@ -19,7 +19,8 @@ The second rule missed the target of 70% busy, because each switch leaves half-d
 
 **Open.** Write-behind needs 24 segments of free or dead space, because open replicas hold the journal's segments. A small disk lacks that
 when it is nearly full, and without that rule [compaction moves the open replicas repeatedly](../write-behind.md).
-`AgingBenchmarkTest.refusesNoFlushWhenDeletionsBecomeRandom` shows it on 10 GB, and is expected to fail. A disk that an earlier release has
+`AgingBenchmarkTest.refusesNoFlushWhenDeletionsBecomeRandom` shows it on 10 GB, and is expected to fail. With 7.6 GB free, a disk of
+40 GB refused flushes; with 10 GB free, disks of 20 and 40 GB refused none. A disk that an earlier release has
 filled is all log until that data is deleted.
 
 **Test.** `WriteBehindPolicyTest.writesBehindWhileLargeDiskGrowsOrLosesRandomReplicas`. The benchmark takes minutes: with
