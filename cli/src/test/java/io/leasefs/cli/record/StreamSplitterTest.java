@@ -334,6 +334,19 @@ class StreamSplitterTest extends SimulatedRecorder {
         assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
     }
 
+    @Test
+    @ExpectedFailure("with intra refresh, no file plays the frames just after a roll-over by itself")
+    void keepsEveryFrameOfIntraRefresh() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=25:intra-refresh=1:bframes=0" + MPEG_TS);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {23, 31, 40})
     void repeatsNoFrameOfMatroskaWhoseClustersEndBySize(int crashStep) throws Exception {
