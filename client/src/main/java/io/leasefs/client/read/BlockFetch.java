@@ -52,6 +52,13 @@ final class BlockFetch implements ClientLoop.Operation {
     private EventLoop.@Nullable Timer deadline;
     private String lastProblem = "no server has reported a replica";
     private int corruptRoundCount;
+
+    /** The requests of all rounds that have no result yet. */
+    private int pendingRequestCount;
+
+    /** The client's count of responses when {@code deadline} started. */
+    private long initialResponseCount;
+
     private boolean hasDeadlinePassed;
     private boolean isFinished;
 
@@ -159,13 +166,21 @@ final class BlockFetch implements ClientLoop.Operation {
         group.getLoop().removeOperation(this);
     }
 
-    /** A round that waits for the client's own link may still complete. */
     private void handleDeadline() {
-        if (round == null || round.queuedSources.isEmpty()) {
+        hasDeadlinePassed = true;
+        if (!isWaitingForLink()) {
             failAtDeadline();
-        } else {
-            hasDeadlinePassed = true;
         }
+    }
+
+    /**
+     * Returns whether a request may only be waiting for the client's own link, which says nothing about its replica. A sent
+     * request counts only after the deadline, because until then a new round may find other replicas.
+     */
+    private boolean isWaitingForLink() {
+        boolean isLinkInUse = group.getBalancer().getResponseCount() > initialResponseCount;
+        return (round != null && !round.queuedSources.isEmpty())
+                || (hasDeadlinePassed && pendingRequestCount > 0 && isLinkInUse);
     }
 
     private void failAtDeadline() {
@@ -217,11 +232,10 @@ final class BlockFetch implements ClientLoop.Operation {
                 timer.cancel();
             }
             if (requestCount == sources.size()) {
-                if (queuedSources.isEmpty()) {
-                    relocateExtent();
-                } else {
-                    // A request that still waits for the client's own link says nothing about its replica.
+                if (isWaitingForLink()) {
                     timer = loop.schedule(getHedgeDelayNanos(), this::readNextReplica);
+                } else {
+                    relocateExtent();
                 }
                 return;
             }
@@ -255,6 +269,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setMayRefuse(source.mayRefuse())
                     .setLength((int) (limitOffset - offset));
             queuedSources.add(source);
+            pendingRequestCount++;
             group.getBalancer()
                     .readPackets(
                             group.getLoop(),
@@ -265,6 +280,7 @@ final class BlockFetch implements ClientLoop.Operation {
                             new ReadListener() {
                                 @Override
                                 public void onPackets(VerifiedPackets packets) {
+                                    pendingRequestCount--;
                                     if (!isFinished && offset == block.getEndOffset()) {
                                         long latencyNanos = loop.getNanoTime() - startNanos;
                                         group.getHedgeTimeout(readClass).recordLatency(latencyNanos);
@@ -276,6 +292,7 @@ final class BlockFetch implements ClientLoop.Operation {
 
                                 @Override
                                 public void onFailure(Failure failure) {
+                                    pendingRequestCount--;
                                     if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
                                         handleRefusal(source);
                                     } else {
@@ -291,9 +308,11 @@ final class BlockFetch implements ClientLoop.Operation {
             if (!isFinished && result.isDone()) {
                 group.getLoop().trySubmit(() -> fail(AsyncReader.createClosedError()));
             }
-            return result.isDone() || offset != block.getEndOffset()
-                    ? null
-                    : request.setGrant(reader.getLayout().getGrant());
+            if (result.isDone() || offset != block.getEndOffset()) {
+                pendingRequestCount--;
+                return null;
+            }
+            return request.setGrant(reader.getLayout().getGrant());
         }
 
         /** A server whose disk is slow is asked again after the others, and then must not refuse. */
@@ -353,6 +372,7 @@ final class BlockFetch implements ClientLoop.Operation {
             reader.getLayout().removeExtent(extent);
             timer = backoff.scheduleRetry(BlockFetch.this::locateNextExtent);
             if (deadline == null) {
+                initialResponseCount = group.getBalancer().getResponseCount();
                 deadline = new Deadline(loop, group.getOperationTimeout().toNanos(), BlockFetch.this::handleDeadline);
             }
         }

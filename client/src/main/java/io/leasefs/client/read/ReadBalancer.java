@@ -30,6 +30,8 @@ public final class ReadBalancer {
     /** Read-ahead has its own limit, so that it does not delay a caller that waits. */
     private final ImmutableMap<ReadClass, ReadLimiter<PendingRead>> limitersByClass;
 
+    private final AtomicLong responseCount = new AtomicLong();
+
     public ReadBalancer(List<ClientLoop> loops) {
         pendingBytesByLoop = Maps.toMap(loops, loop -> new AtomicLong());
         limitersByClass = Maps.toMap(
@@ -57,6 +59,11 @@ public final class ReadBalancer {
                 admittedRead.callerLoop.trySubmit(admittedRead::sendRequest);
             }
         }
+    }
+
+    /** Returns how many reads of the client have received their packets. */
+    long getResponseCount() {
+        return responseCount.get();
     }
 
     private ClientLoop selectLoop(ClientLoop callerLoop) {
@@ -125,6 +132,7 @@ public final class ReadBalancer {
         @Override
         public void onPackets(VerifiedPackets packets) {
             getPendingBytes(readLoop).addAndGet(-byteCount);
+            responseCount.incrementAndGet();
             releaseLimit(packets.buffer().readableBytes());
             packets.buffer().retain();
             boolean isAccepted = runOnLoop(readLoop, callerLoop, () -> {

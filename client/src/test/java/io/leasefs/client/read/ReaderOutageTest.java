@@ -129,6 +129,24 @@ class ReaderOutageTest extends SimulatedClientFixture {
     }
 
     @Test
+    void responseInTransitOutlastsOperationTimeoutWhileOtherReadsComplete() throws IOException {
+        writerClient.writeFile(PATH, generateBytes(0, CHUNK_BYTES));
+        writerClient.writeFile("/other", generateBytes(0, 1000));
+        cluster.runFor(Duration.ofSeconds(5));
+        AsyncReader reader = openReader(PATH);
+        MessageRule droppedReads = cluster.getNetwork()
+                .dropMessages(matchMessage(ReadRequest.class, request -> request.getFileId() == reader.getFileId()));
+        CompletableFuture<Integer> read = reader.read(0, ByteBuffer.allocate(CHUNK_BYTES));
+        cluster.runFor(readerClient.getConfig().operationTimeout().minusSeconds(3));
+        assertThat(readerClient.readFile("/other")).hasSize(1000);
+
+        cluster.getChunkServers().forEach(server -> server.getHost().setLinkRate(CHUNK_BYTES / 8.0));
+        droppedReads.removeRule();
+
+        assertThat(cluster.waitForResult(read)).isEqualTo(CHUNK_BYTES);
+    }
+
+    @Test
     void closeFailsRefreshThatWaits() throws IOException {
         startRecording(writerClient, PATH);
         AsyncReader reader = openReader(PATH);

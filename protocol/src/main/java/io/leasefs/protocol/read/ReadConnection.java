@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Matches read responses to requests. On a slow link a response waits behind the earlier ones, so a read's timeout starts only
- * when the input stops or overtakes it.
+ * Matches read responses to requests. On a slow link a response waits behind others, and a server reorders the reads that it
+ * has at one time. A read therefore times out only if the input stops, or if a much later read has overtaken it.
  */
 final class ReadConnection implements ConnectionListener<ReadResponse> {
     private static final long TICK_NANOS = Duration.ofMillis(500).toNanos();
@@ -38,11 +38,10 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     private long lastSendNanos;
     private long lastReceiveNanos;
     private long lastRequestId;
-    private long highestAnsweredId;
     private long inputCounter;
 
-    /** The last time at which input arrived that had not overtaken the oldest pending read. */
-    private long lastProgressNanos;
+    /** The latest send time of a read that has been answered. */
+    private long answeredSendNanos = Long.MIN_VALUE;
 
     ReadConnection(EventLoop loop, Network network, String address, Duration timeout, Runnable closeHandler) {
         this.loop = loop;
@@ -72,14 +71,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
     @Override
     public void onMessage(ReadResponse response, ByteBuf payload) {
         lastReceiveNanos = clock.getNanos();
-        if (response.getRequestId() == getOldestRequestId()) {
-            lastProgressNanos = lastReceiveNanos;
-        }
-        highestAnsweredId = Math.max(highestAnsweredId, response.getRequestId());
         PendingRead read = pendingReads.remove(response.getRequestId());
         if (read == null) {
             return;
         }
+        answeredSendNanos = Math.max(answeredSendNanos, read.sendNanos);
         if (response.hasFailure()) {
             read.listener.onFailure(response.getFailure());
             return;
@@ -119,13 +115,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
         if (inputCounter != connection.getInputCounter()) {
             inputCounter = connection.getInputCounter();
             lastReceiveNanos = nowNanos;
-            if (highestAnsweredId < getOldestRequestId()) {
-                lastProgressNanos = nowNanos;
-            }
         }
         while (!pendingReads.isEmpty()) {
             PendingRead oldestRead = pendingReads.values().iterator().next();
-            if (!hasTimedOut(oldestRead.sendNanos) || !hasTimedOut(lastProgressNanos)) {
+            boolean isOvertaken = answeredSendNanos >= oldestRead.sendNanos + timeout.toNanos() / 2;
+            if (!hasTimedOut(oldestRead.sendNanos) || !(isOvertaken || hasTimedOut(lastReceiveNanos))) {
                 return;
             }
             Failure failure = LeaseFsException.createFailure(
@@ -137,11 +131,6 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
             pendingReads.remove(oldestRead.request.getRequestId());
             oldestRead.listener.onFailure(failure);
         }
-    }
-
-    /** Returns 0 if no read is pending. */
-    private long getOldestRequestId() {
-        return pendingReads.isEmpty() ? 0 : pendingReads.keySet().iterator().next();
     }
 
     private boolean hasTimedOut(long startNanos) {
