@@ -166,10 +166,12 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
     }
 
     private HeartbeatMonitor startMonitor() {
-        return HeartbeatMonitor.startForPipeline(
+        HeartbeatMonitor newMonitor = HeartbeatMonitor.startForPipeline(
                 service.loop,
                 () -> sendResponse(0, PipelineResponse.newBuilder().setHeartbeat(Empty.getDefaultInstance())),
                 this::handleSilence);
+        newMonitor.observeInput(connection::getInputCounter);
+        return newMonitor;
     }
 
     /** While this side does not read, silence says nothing about the peer. */

@@ -132,8 +132,9 @@ final class PacketSender {
             if (!receiver.chunk.isRetired() && isContiguous(receiver) && window.acknowledgePackets(receiver.chunk)) {
                 receiver.windowPosition = window.getAcknowledgedPosition();
                 chunks.retireChunksBefore(receiver.chunk);
+                long minProgressBytes = Math.min(MAX_DEFERRED_BYTES, group.transitLimit.getBytes()) / 2;
                 if (window.getFlushedLength() > flushedLength
-                        || receiver.windowPosition - progressPosition >= MAX_DEFERRED_BYTES / 2) {
+                        || receiver.windowPosition - progressPosition >= minProgressBytes) {
                     recordProgress(index, nowNanos);
                 }
             }
@@ -213,11 +214,18 @@ final class PacketSender {
     /** The close of a bulk write with a backlog stays at bulk priority, so that it delays no recording. */
     private void sendToReceiver(Receiver receiver, long nowNanos) {
         long sentPosition = receiver.chunk.getSentPosition();
+        long windowEndPosition = receiver.windowPosition + Protocols.STREAM_WINDOW_BYTES;
+        TransitWindow transit = receiver.chunk.transit;
+        transit.advanceTo(receiver.windowPosition);
         window.sendPackets(
                 receiver.chunk,
-                receiver.windowPosition + Protocols.STREAM_WINDOW_BYTES,
+                Math.min(windowEndPosition, transit.getLimitPosition()),
                 isContiguous(receiver),
                 !hasFlush || (isBulkStream && getBacklogBytes() >= Protocols.STREAM_WINDOW_BYTES / 2));
+        transit.recordBurst(sentPosition, receiver.chunk.getSentPosition());
+        if (transit.getLimitPosition() < Math.min(windowEndPosition, window.getEndPosition())) {
+            receiver.chunk.probeIfTransitIsFull();
+        }
         receiver.transferEndNanos =
                 Math.max(sentPosition == receiver.windowPosition ? 0 : receiver.transferEndNanos, nowNanos)
                         + (receiver.chunk.getSentPosition() - sentPosition) * NANOS_PER_BYTE;
@@ -289,6 +297,10 @@ final class PacketSender {
         WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos);
         if (reserve != null) {
             LOG.debug("Hedging {} with {} after {} ms", newest.chunk, reserve, (nowNanos - startNanos) / 1_000_000);
+            if (racers.size() > 1 && isSilent) {
+                // The newest racer had just answered a probe, so the writer's own link may have become slow.
+                group.transitLimit.reset();
+            }
             startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }

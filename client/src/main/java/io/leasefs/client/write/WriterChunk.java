@@ -39,6 +39,7 @@ final class WriterChunk implements WriteStream.Listener {
     final List<Long> memberIds;
     final boolean isInOneDomain;
     final PipelineProbe probe = new PipelineProbe();
+    final TransitWindow transit;
     private final SuspectServers suspects;
     private final Listener listener;
     private final WriteStream stream;
@@ -55,6 +56,7 @@ final class WriterChunk implements WriteStream.Listener {
         this.replica = replica;
         this.memberIds = listStorageIds(replica.getMembersList());
         this.isInOneDomain = isInOneDomain;
+        this.transit = new TransitWindow(group.transitLimit, group.eventLoop);
         this.suspects = group.suspects;
         this.listener = listener;
         this.stream = group.loop.getPipelinePool().openWriteStream(replica, this);
@@ -118,7 +120,22 @@ final class WriterChunk implements WriteStream.Listener {
 
     /** Makes the members store the packets that they were allowed to defer. */
     void releaseDeferredPackets() {
-        hasDeferredPackets = hasDeferredPackets && !stream.sendProbe();
+        hasDeferredPackets = hasDeferredPackets && !sendProbe();
+    }
+
+    /** Asks the head to confirm the bytes in transit if their limit leaves no room for another packet. */
+    void probeIfTransitIsFull() {
+        if (sentPosition + TransitLimit.MAX_PACKET_BYTES > transit.getLimitPosition() && !transit.hasPendingProbe()) {
+            hasDeferredPackets &= !sendProbe();
+        }
+    }
+
+    private boolean sendProbe() {
+        boolean isSent = stream.sendProbe();
+        if (isSent) {
+            transit.recordProbe();
+        }
+        return isSent;
     }
 
     Progress getLastAcknowledgement() {
@@ -159,7 +176,7 @@ final class WriterChunk implements WriteStream.Listener {
     /** Sends a probe behind bytes that take {@code transferNanos}, unless one was sent at {@code minSendNanos} or later. */
     void probePipeline(PipelineHealth health, long minSendNanos, long transferNanos, long nowNanos) {
         if (probe.startProbe(minSendNanos, nowNanos, transferNanos, health.getProbeDelayNanos())) {
-            stream.sendProbe();
+            sendProbe();
         }
     }
 
@@ -193,6 +210,9 @@ final class WriterChunk implements WriteStream.Listener {
 
     @Override
     public void onMemberStatus(MemberStatus status) {
+        if (status.getMemberIndex() == 0) {
+            transit.recordAnswer();
+        }
         if (isMember(status)) {
             if (probe.recordAnswer(status.getMemberIndex()) && isCreated) {
                 listener.onProbeAnswered(probe);

@@ -32,6 +32,7 @@ public final class WriterGroup {
     final long streamBufferBytes;
     final Duration flushTimeout;
     final PipelineHealth sharedHealth = new PipelineHealth();
+    final TransitLimit transitLimit = new TransitLimit();
 
     final CloseQueue closeQueue;
 

@@ -3,6 +3,7 @@ package io.leasefs.protocol.pipeline;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.PauseTolerantClock;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Sends heartbeats on an otherwise idle connection and detects a silent peer. Confined to one loop. */
 public final class HeartbeatMonitor {
@@ -24,6 +25,8 @@ public final class HeartbeatMonitor {
     private final Runnable heartbeatSender;
     private final Runnable silenceHandler;
     private EventLoop.Timer timer;
+    private LongSupplier inputCounter = () -> 0;
+    private long lastInputCount;
     private int ticksSinceSend;
     private boolean hasReceived;
     private long silenceNanos;
@@ -66,6 +69,12 @@ public final class HeartbeatMonitor {
         hasReceived = true;
     }
 
+    /** Also counts each change of {@code inputCounter} as input, because one message may take a slow link longer than the timeout. */
+    public void observeInput(LongSupplier inputCounter) {
+        this.inputCounter = inputCounter;
+        lastInputCount = inputCounter.getAsLong();
+    }
+
     /** Stops the monitor. Idempotent, and allowed inside the callbacks. */
     public void stop() {
         timer.cancel();
@@ -80,7 +89,9 @@ public final class HeartbeatMonitor {
 
     private void handleTick() {
         long stepNanos = clock.advanceClock();
-        silenceNanos = hasReceived ? 0 : silenceNanos + stepNanos;
+        long inputCount = inputCounter.getAsLong();
+        silenceNanos = hasReceived || inputCount != lastInputCount ? 0 : silenceNanos + stepNanos;
+        lastInputCount = inputCount;
         hasReceived = false;
         // Tick times are rounded, so a heartbeat is sent at the tick that is nearest to its due time.
         if (silenceNanos > timeoutNanos - tickNanos / 2) {

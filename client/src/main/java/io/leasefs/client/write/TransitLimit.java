@@ -1,0 +1,45 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.Protocols;
+import java.time.Duration;
+
+/**
+ * Limits the bytes of one chunk that have not reached its head to about what the link delivers in a second. Sent bytes
+ * cannot be recalled, so on a slow link a full window would delay every probe, creation and stream behind it for minutes.
+ * The samples are answers to probes, which involve no disk. It performs no I/O and reads no clock.
+ */
+final class TransitLimit {
+    static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
+
+    private static final long MIN_BYTES = 2 * MAX_PACKET_BYTES;
+    private static final long TARGET_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MAX_GROWTH_FACTOR = 8;
+
+    private long limitBytes = MIN_BYTES;
+
+    long getBytes() {
+        return limitBytes;
+    }
+
+    /** Records that {@code byteCount} bytes took at most {@code nanos} to arrive, which may raise the limit. */
+    void recordDelivery(long byteCount, long nanos) {
+        long maxBytes = Math.min(MAX_GROWTH_FACTOR * limitBytes, Protocols.STREAM_WINDOW_BYTES);
+        limitBytes = Math.max(limitBytes, Math.min(scaleToTarget(byteCount, nanos), maxBytes));
+    }
+
+    /** Records that a probe waited for {@code nanos} behind at most {@code byteCount} bytes, which may lower the limit. */
+    void recordQueueDelay(long byteCount, long nanos) {
+        if (nanos > 2 * TARGET_NANOS) {
+            limitBytes = Math.min(limitBytes, Math.max(scaleToTarget(byteCount, nanos), MIN_BYTES));
+        }
+    }
+
+    void reset() {
+        limitBytes = MIN_BYTES;
+    }
+
+    private static long scaleToTarget(long byteCount, long nanos) {
+        return byteCount * TARGET_NANOS / Math.max(1, nanos);
+    }
+}

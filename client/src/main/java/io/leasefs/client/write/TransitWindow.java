@@ -1,0 +1,59 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+
+/**
+ * Tracks which bytes of one chunk have reached its head, and reports the delays to the {@link TransitLimit}. The head answers
+ * each probe once, after it has received the bytes before it. Positions are those of {@link SendWindow}.
+ */
+final class TransitWindow {
+    /** Consecutive bytes that were sent in one step of the writer. */
+    private record Burst(long startPosition, long endPosition, long sendNanos) {}
+
+    private record Probe(Burst lastBurst, long transitBytes, long sendNanos) {}
+
+    private final TransitLimit limit;
+    private final EventLoop loop;
+    private final ArrayDeque<Probe> pendingProbes = new ArrayDeque<>(1);
+    private Burst lastBurst = new Burst(0, 0, 0);
+    private long deliveredPosition;
+
+    TransitWindow(TransitLimit limit, EventLoop loop) {
+        this.limit = limit;
+        this.loop = loop;
+    }
+
+    /** Records that the bytes before {@code position} are not in transit. */
+    void advanceTo(long position) {
+        deliveredPosition = Math.max(deliveredPosition, position);
+    }
+
+    long getLimitPosition() {
+        return deliveredPosition + limit.getBytes();
+    }
+
+    boolean hasPendingProbe() {
+        return !pendingProbes.isEmpty();
+    }
+
+    void recordBurst(long startPosition, long endPosition) {
+        if (startPosition < endPosition) {
+            lastBurst = new Burst(startPosition, endPosition, loop.getNanoTime());
+        }
+    }
+
+    void recordProbe() {
+        pendingProbes.add(new Probe(lastBurst, lastBurst.endPosition - deliveredPosition, loop.getNanoTime()));
+    }
+
+    void recordAnswer() {
+        Probe probe = pendingProbes.poll();
+        if (probe != null && probe.transitBytes > 0) {
+            Burst burst = probe.lastBurst;
+            limit.recordDelivery(burst.endPosition - burst.startPosition, loop.getNanoTime() - burst.sendNanos);
+            limit.recordQueueDelay(probe.transitBytes, loop.getNanoTime() - probe.sendNanos);
+            advanceTo(burst.endPosition);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# Writes collapsed on a slow uplink
+
+- **Found by:** An independent, model-run test of the clients.
+- **Symptom:** `put -r` of 8 files on 10 Mbit/s failed after 60 s, with nothing stored. A recorder of 1 Mbit/s on 1.5 Mbit/s never
+  caught up after an outage of 15 s.
+- **Cause:** A stream sent its whole window of 8 MiB at once, and each hedge sent it again over the same link. Sent bytes cannot be
+  recalled, so probes, creations and other streams waited behind them. The hedge delay adapts only after a commit, which never came.
+  A chunk server also took a message that needed over 4 s to arrive for silence, and closed the connection.
+- **Fix:** `TransitLimit` limits the bytes that have not reached a chunk's head to about one second of the link. Probes confirm their
+  arrival. Acknowledgements alone would not do, because slow disks would then shrink the limit when large batches matter most. Half of
+  the limit counts as progress, so the hedge delay adapts. A server counts a part of a message as input.
+- **Result:** The same `put -r` takes 115 s and sends 136 MB for 128 MB. The recorder has caught up 40 s after the outage.
+- **Cost:** The first large write of each client loop waits for two or more round trips to the head, each with one more sync. So does
+  the next one after a hedge whose pipeline was silent too. The effect on throughput was not measured.
+- **Still open:** The limit falls only after a window is already queued. A drop from 200 to 10 Mbit/s during `put -r` did no harm, but
+  in the simulator a drop to 1 Mbit/s, where one window takes over 60 s, fails the upload.
+- **Test:** `SlowUplinkWriterTest`.
