@@ -24,6 +24,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
@@ -62,6 +63,8 @@ class MetadataLossTest {
     private long sealedDigest = LOST_CHUNK.computeDigest();
     private boolean isConnectionClosed;
     private boolean hasQuorum = true;
+    private boolean isReportWithheld;
+    private ChunkId lostChunk = LOST_CHUNK;
 
     private LogPosition seenPosition =
             LogPosition.newBuilder().setGeneration(2).setIndex(50).build();
@@ -151,6 +154,60 @@ class MetadataLossTest {
         assertThat(storage.findServiceRefusal()).isNull();
     }
 
+    /** The log has passed the server's position and file id by the start of the next term. */
+    @Test
+    void nextLeaderKeepsRefusingService() {
+        seenPosition = LogPosition.newBuilder().setIndex(10).build();
+        makeDirectories(20);
+        isReportWithheld = true;
+        sealedDigest = 0;
+        connectChunkServer(0);
+        assertThat(storage.findServiceRefusal()).isNotNull();
+
+        loop.execute(() -> storage.onLeaderStart(new SingleMemberContext()));
+        runTicks();
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        acceptMetadataLoss();
+        assertThat(storage.findServiceRefusal()).isNull();
+    }
+
+    @Test
+    void detectsAndKeepsReplicaWhoseFileIdWasReissuedToADirectory() {
+        seenPosition = LogPosition.getDefaultInstance();
+        makeDirectories(20);
+        loop.execute(() -> storage.onLeaderStart(new SingleMemberContext()));
+        lostChunk = new ChunkId(7, 0);
+        sealedDigest = lostChunk.computeDigest();
+
+        connectChunkServer(7);
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        acceptMetadataLoss();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(commands).allMatch(command -> command.getDeletesCount() == 0);
+    }
+
+    private void makeDirectories(int directoryCount) {
+        var context = new SingleMemberContext();
+        context.proposeEdit(
+                Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()).build(), session -> {
+                    for (int index = 1; index <= directoryCount; index++) {
+                        context.proposeEdit(
+                                Edit.newBuilder()
+                                        .setClientEdit(EditRequest.newBuilder()
+                                                .setSessionId(
+                                                        session.getSession().getSessionId())
+                                                .setRequestId(index)
+                                                .setMakeDirectory(MakeDirectory.newBuilder()
+                                                        .setPath("/" + index)))
+                                        .build(),
+                                response -> assertThat(response.hasFailure()).isFalse());
+                    }
+                });
+        scheduler.runFor(Duration.ofMillis(100));
+    }
+
     @Test
     void deposedLeaderReportsNoLoss() {
         hasQuorum = false;
@@ -199,9 +256,9 @@ class MetadataLossTest {
             if (command.hasTerm()) {
                 sendMessage(ReportMessage.newBuilder().setTermAccepted(command.getTerm()));
             }
-            if (command.getPullSliceCount() > 0) {
+            if (command.getPullSliceCount() > 0 && !isReportWithheld) {
                 var slice = new SliceWriter();
-                slice.addReplica(LOST_CHUNK.fileId(), LOST_CHUNK.chunkIndex(), 1);
+                slice.addReplica(lostChunk.fileId(), lostChunk.chunkIndex(), 1);
                 sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(true)));
             }
         }

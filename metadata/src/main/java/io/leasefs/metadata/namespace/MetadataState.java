@@ -315,6 +315,7 @@ public final class MetadataState {
                 maintenance = maintenance.toBuilder()
                         .setRebalanceBytesPerSecond(edit.getRebalanceBytesPerSecond())
                         .build();
+            case RECORD_LOSS_GENERATION -> recordLoss(edit.getRecordLossGeneration());
             case RESUME_EXPIRY ->
                 maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
             case RESUME_TOKENS ->
@@ -416,6 +417,15 @@ public final class MetadataState {
             for (long sessionId : sessions.listOwnedSessionIds(secretHash)) {
                 endSession(sessionId);
             }
+        }
+    }
+
+    /** A record that arrives after the loss was accepted has no effect. */
+    private void recordLoss(int nextGeneration) {
+        if (nextGeneration > Math.max(idAllocator.getGeneration(), maintenance.getGenerationAfterLoss())) {
+            maintenance = maintenance.toBuilder()
+                    .setGenerationAfterLoss(nextGeneration)
+                    .build();
         }
     }
 

@@ -112,8 +112,9 @@ public final class ReplicaIndex {
         return chunkIndexes;
     }
 
+    /** Returns false for the id of a directory or a trash entry, which only a lost part of the log can have given to a file. */
     public boolean isFileDeleted(long fileId) {
-        return state.getNamespace().findFile(fileId) == null
+        return state.getNamespace().findInode(fileId) == null
                 && state.getIdAllocator().isInodeIdIssued(fileId);
     }
 

@@ -59,10 +59,12 @@ final class LostEditDetector {
     /** Checks the replicas that a greeting does not show: those of a late disk, and those of a lost lease. */
     void checkChunk(ChunkId chunkId) {
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
-        if (file == null && chunkId.fileId() < scope.state().getIdAllocator().getNextInodeId()) {
+        int generation = scope.term().getGeneration();
+        if (file == null
+                && (IdAllocator.getIdGeneration(chunkId.fileId()) < generation
+                        || scope.replicas().isFileDeleted(chunkId.fileId()))) {
             return;
         }
-        int generation = scope.term().getGeneration();
         for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
             if (file == null) {
                 reportFile(replica.stream(), chunkId.fileId());

@@ -35,6 +35,10 @@ final class MetadataLossGuard {
         return refusal;
     }
 
+    boolean isLossConfirmed() {
+        return isLossConfirmed;
+    }
+
     /** Returns a generation above this leader's and above all that chunk servers have shown. */
     int getNextGeneration() {
         return highestGeneration + 1;

@@ -41,6 +41,18 @@ final class RestoreMonitor {
         }
     }
 
+    /** Logs a confirmed loss. The next leader may begin beyond the lost position and ids, and find no evidence. */
+    void tryRecordLoss() {
+        int nextGeneration = lossGuard.getNextGeneration();
+        if (lossGuard.isLossConfirmed()
+                && !needsGeneration()
+                && !isEditInFlight
+                && nextGeneration > scope.state().getMaintenance().getGenerationAfterLoss()) {
+            isEditInFlight = true;
+            scope.proposeEdit(Edit.newBuilder().setRecordLossGeneration(nextGeneration), _ -> isEditInFlight = false);
+        }
+    }
+
     void describeRestore(ClusterStatus.Builder status) {
         if (needsGeneration()) {
             status.addAlerts(createAlert(

@@ -101,6 +101,12 @@ public final class StorageLeader implements ReportListener {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
             stopWork();
         }
+        int generationAfterLoss = state.getMaintenance().getGenerationAfterLoss();
+        if (generationAfterLoss != 0) {
+            lossGuard.recordEvidence(
+                    generationAfterLoss - 1, "a chunk server has seen edits that this log lacks, in an earlier term");
+            stopWork();
+        }
     }
 
     LeaderContext getContext() {
@@ -151,6 +157,7 @@ public final class StorageLeader implements ReportListener {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
             restoreMonitor.tryRaiseGeneration();
+            restoreMonitor.tryRecordLoss();
             return;
         }
         hasConfirmation = hasConfirmation
