@@ -10,12 +10,16 @@ import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,8 +117,14 @@ final class TrashTest extends LifecycleFixture {
         SimulatedClient.BlockingWriter writer = client.createFile("/tree/z/live.ts");
         writer.writeAndFlush(cluster.generateBytes(1000));
 
-        cluster.waitForResult(asyncClient.deletePathPermanently("/tree", true));
+        MessageRule heldFences = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(ReportCommand.class, command -> command.getFencesCount() > 0));
+        CompletableFuture<Void> delete = asyncClient.deletePathPermanently("/tree", true);
+        cluster.runFor(Duration.ofSeconds(1));
 
+        assertThat(delete).isNotDone();
+        heldFences.removeRule();
+        cluster.waitForResult(delete);
         assertThatThrownBy(() -> writer.writeAndFlush(cluster.generateBytes(1))).isInstanceOf(LeaseLostException.class);
     }
 
