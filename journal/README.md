@@ -3,6 +3,8 @@
 Each entry records one design decision or investigation: the problem, the options with their numbers, and what failed. An entry
 describes the code of its time. [The manual](../README.md#documentation) describes the present product.
 
+[bugs/](bugs) has one entry for each bug: which check found it, how it showed, its cause, its fix and cost, and its test.
+
 ## Measurements
 
 - [reference-workload](reference-workload.md): why the main job is measured on a cluster with hard disks, and its runs
