@@ -51,6 +51,9 @@ For HEVC it still did, because ffmpeg's parser counts a zero of the next start c
 | 16 | **A file ended inside a frame** if a power loss cut the spool within a segment that had already rolled over | reviewing the trim, then a script on the spool's classes | fixed in `eaf76504`; the script passes. As on a pipe, MPEG-TS that is cut exactly between two packets looks complete |
 | 17 | After a SIGKILL and a clean reboot, the trim cuts an intact, unsynced data file that ends in a zero byte. The gap discards all later data files | the same | documented, not fixed. It costs at most the last 4 s, and no acknowledged byte |
 
+The fixes of findings 13, 15 and 17 were later replaced: see [the takeover](bugs/handover-discards-only-copy.md) and
+[the spool's checksums](bugs/spool-uploads-zeros.md).
+
 Reading found no losing sequence in the hedged flush, the shared log's replay, checkpoints, compaction and write-behind, lease
 recovery, duplicates of replicas, retention or the purge of the trash. The harness had one bug: it crashed on a `Content-Range` with an
 unknown length.

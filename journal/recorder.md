@@ -113,8 +113,8 @@ stored and then consumed, with a marker file for a kill between the last two ste
 After real power losses on ext4, 9 files ended in up to 4 KiB of zeros. An append into a block that is already on disk can store the
 new size without the data. Trimming zeros would cut input that ends in zeros, so a data file now ends at each sync, and before the
 kernel's own writeback after 30 s. An earlier writeback, as under memory pressure, can still leave zeros. Those are
-trimmed, but only after a reboot and beyond the last sync, where input may be lost anyway. That rule has a test, and no run with a
-real power loss.
+trimmed, but only after a reboot and beyond the last sync, where input may be lost anyway. That rule had a test, and no run with a
+real power loss. [Checksums](bugs/spool-uploads-zeros.md) later replaced it.
 
 ## Memory
 

@@ -172,8 +172,7 @@ final class ReplicaDurabilityChecker {
         Progress acknowledged = history.acknowledged;
         if (acknowledged != null
                 && !history.hasCopyCommand
-                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)
-                && !isDisplacedAfterDeletion(report, acknowledged)) {
+                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)) {
             throw new InvariantViolation(
                     NAME,
                     "%s has undamaged disks and acknowledged %s of chunk %s, but holds %s"
@@ -183,13 +182,6 @@ final class ReplicaDurabilityChecker {
                                     chunkId,
                                     Envelope.formatMessage(report.getDurable())));
         }
-    }
-
-    /** The fence of a deleted file can give the empty replica of an earlier attempt the highest version, so that it becomes the primary. */
-    private static boolean isDisplacedAfterDeletion(ReplicaReport report, Progress acknowledged) {
-        return report.getVersion() == Long.MAX_VALUE
-                && report.getDuplicates().getReplicasList().stream()
-                        .anyMatch(duplicate -> PacketSequence.includesProgress(duplicate.getDurable(), acknowledged));
     }
 
     private void checkPresence(ChunkId chunkId, ReplicaHistory history, boolean isPresent) {

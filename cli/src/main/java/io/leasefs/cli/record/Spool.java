@@ -126,14 +126,14 @@ final class Spool {
     }
 
     /**
-     * Syncs the spool if it has bytes that arrived at least {@link #SYNC_AGE_CALL_COUNT} calls ago, and are neither
-     * acknowledged nor synced. While the cluster acknowledges promptly, the spool is therefore never synced. Only one
-     * thread may call it.
+     * Syncs the spool if {@code isClusterLate}, or if bytes that arrived at least {@link #SYNC_AGE_CALL_COUNT} calls ago are not
+     * acknowledged. While the cluster acknowledges promptly, the spool is therefore never synced. Only one thread may call it.
      */
-    void syncOldInput() throws IOException {
+    void syncOldInput(boolean isClusterLate) throws IOException {
         recentEndOffsets.add(log.getEndOffset());
-        if (recentEndOffsets.size() > SYNC_AGE_CALL_COUNT
-                && recentEndOffsets.remove() > Math.max(log.getSyncedOffset(), getAcknowledgedOffset())) {
+        boolean hasBacklog =
+                recentEndOffsets.size() > SYNC_AGE_CALL_COUNT && recentEndOffsets.remove() > getAcknowledgedOffset();
+        if ((isClusterLate || hasBacklog) && log.getEndOffset() > log.getSyncedOffset()) {
             log.syncBytes();
         }
     }

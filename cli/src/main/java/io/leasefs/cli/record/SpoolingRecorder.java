@@ -153,7 +153,7 @@ final class SpoolingRecorder {
         try {
             splitter.runTimers();
             if (System.nanoTime() - lastSyncNanoTime > SYNC_INTERVAL_NANOS) {
-                spool.syncOldInput();
+                spool.syncOldInput(getDelayNanos() > SYNC_INTERVAL_NANOS);
                 lastSyncNanoTime = System.nanoTime();
             }
         } catch (IOException error) {

@@ -430,12 +430,21 @@ class StreamSplitterTest extends SimulatedRecorder {
         for (int second = 0; second < 10; second++) {
             nowMillis += 1000;
             splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(second * 1000L, 1000)));
-            spool.syncOldInput();
+            spool.syncOldInput(false);
             if (second < 5) {
                 uploadSpool();
             }
-            assertThat(spool.getLog().getSyncedOffset()).isEqualTo(second < 8 ? 0 : 9000);
+            assertThat(spool.getLog().getSyncedOffset()).isEqualTo(second < 8 ? 0 : (second + 1) * 1000L);
         }
+    }
+
+    @Test
+    void syncsNewInputWhileClusterIsLate() throws Exception {
+        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 1000)));
+
+        spool.syncOldInput(true);
+
+        assertThat(spool.getLog().getSyncedOffset()).isEqualTo(1000);
     }
 
     @Test

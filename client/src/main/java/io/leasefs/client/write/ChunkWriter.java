@@ -90,9 +90,6 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.creator =
                 new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, this);
-        if (!preferredIds.isEmpty()) {
-            planner.holdReserves(loop.getNanoTime());
-        }
     }
 
     long getFileId() {
@@ -165,7 +162,6 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         if (cause.getCode() == ErrorCode.NOT_ENOUGH_SERVERS) {
             // Servers that return from an outage are cold, and every writer waits for them.
             creator.queue.extendTimeouts();
-            planner.holdReserves(loop.getNanoTime());
         } else if (WriterLease.isFatal(cause)) {
             abort(WriterLease.toStreamFailure(cause));
         }

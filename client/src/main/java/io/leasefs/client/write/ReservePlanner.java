@@ -70,7 +70,6 @@ final class ReservePlanner {
     private double sampleBytes;
     private double sampleNanos;
     private long replacementNanos = Long.MIN_VALUE;
-    private long holdEndNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
 
     ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
@@ -99,18 +98,7 @@ final class ReservePlanner {
         }
     }
 
-    /** Records that all feeds may be creating chunks for waiting flushes. For 1 to 3 s, a half empty chunk needs no reserve. */
-    void holdReserves(long nowNanos) {
-        holdEndNanos = nowNanos + drawDelayNanos();
-    }
-
     Decision decideCreation(State state, long nowNanos) {
-        if (nowNanos < holdEndNanos
-                && state.uncoveredBytes < -chunkSizeBytes / 2
-                && !state.isUrgent
-                && !state.awaitsReserves) {
-            return new Decision(Action.NONE, holdEndNanos);
-        }
         int reserveCount = (int) state.chunks.stream().filter(Chunk::isReserved).count();
         int requiredCount = countChunks(state.uncoveredBytes);
         long recheckNanos = Long.MAX_VALUE;

@@ -62,6 +62,17 @@ class LeaderOutageWriterTest extends SimulatedClientFixture {
         assertRecordingIsComplete();
     }
 
+    @Test
+    void outlastsOutageThatFollowsRollOver() throws IOException {
+        cluster.waitForResult(writer.close());
+        writer = writerClient.createFile(PATH + ".next").getAsyncWriter();
+        flushNext(writer, 1000);
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+
+        recordFeed(10, _ -> {});
+    }
+
     private void recordFeed(int durationSeconds, IntConsumer fault) {
         for (int second = 0; second < durationSeconds; second++) {
             fault.accept(second);

@@ -108,21 +108,6 @@ class ReservePlannerTest {
         assertThat(planner.decideCreation(state, recheckNanos).action()).isEqualTo(Action.CREATE);
     }
 
-    @ParameterizedTest(name = "{0}")
-    @CsvSource(delimiter = '|', textBlock = """
-        # case                 | uncovered | urgent | at once
-        nearly empty chunk     | -60000000 | false  | NONE
-        more than half full    | -30000000 | false  | CREATE
-        hedge lacks a target   | -60000000 | true   | CREATE
-        """)
-    void holdsReservesAfterRollOver(String name, long uncoveredBytes, boolean isUrgent, Action expectedAction) {
-        State state = createState("*123", uncoveredBytes, true, isUrgent);
-        planner.holdReserves(0);
-
-        assertThat(planner.decideCreation(state, 0).action()).isEqualTo(expectedAction);
-        assertThat(planner.decideCreation(state, SECONDS.toNanos(3)).action()).isEqualTo(Action.CREATE);
-    }
-
     @Test
     void createsNothingAtLimitOfOpenChunks() {
         var state = new State(List.of(), Protocols.MAX_OPEN_CHUNKS, Set.of(), 1, true, false, true);

@@ -94,6 +94,9 @@ final class ReplicaHealingTest {
         recorder.closeInput();
         recorder.waitForExit().assertSuccess();
         waitUntil("the recording's replica is replaced", () -> countIntactCopies(marker) >= 3);
+        waitUntil(
+                "every chunk of the recording has three replicas",
+                () -> fixture.runCommand("fsck", "/recording").exitCode() == 0);
         // The disk may also have held a sealed replica of an earlier test, which waits for the disk's return.
         fixture.runCommand("admin", "declare-dead").assertSuccess();
         fixture.cluster.waitUntilFullyReplicated();

@@ -1,12 +1,15 @@
 package io.leasefs.verification.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.Conditions;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,6 +41,18 @@ final class HealthCheckTest {
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void everyNodeNeedsTheMonitoringTokenAndTls() throws Exception {
+        for (LocalNode node : nodes.getNodes()) {
+            assertThat(cluster.sendRequest(cluster.createRequest(node, "/metrics"), "")
+                            .statusCode())
+                    .isEqualTo(401);
+            URI plaintextUri = URI.create("http://" + node.getMonitoringAddress() + "/metrics");
+            assertThatThrownBy(() -> cluster.sendRequest(HttpRequest.newBuilder(plaintextUri), cluster.token))
+                    .isInstanceOf(IOException.class);
+        }
     }
 
     @Test

@@ -181,7 +181,11 @@ class RolledBackMemberTest {
 
     private void assertRestartedMajorityElects(int memberCount) throws IOException {
         try (var group = new TestGroup(directory, memberCount, TestGroup.NO_IMAGES)) {
-            restartAllButLastMember(group);
+            try {
+                restartAllButLastMember(group);
+            } catch (AssertionError error) {
+                throw new IllegalStateException("the set-up failed, which is not the expected failure", error);
+            }
 
             assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
         }
