@@ -213,7 +213,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private StorageManager getStorage() {
         if (storage == null) {
             storage = new StorageManager(loop, workerPool, settings, state, locations);
-            storage.announceMembership(editLog::getMembership);
+            storage.announceMembership(
+                    editLog::getMembership, () -> editLog.getStatus().getAddress());
         }
         return storage;
     }

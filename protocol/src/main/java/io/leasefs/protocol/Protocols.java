@@ -68,6 +68,12 @@ public final class Protocols {
 
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
+    /**
+     * A chunk server that refuses the only request of a connection may have taken over another's IP address. From this
+     * age on such a connection closes, so that the next one resolves the host name again.
+     */
+    public static final Duration MIN_REFUSED_CONNECTION_AGE = Duration.ofSeconds(5);
+
     private Protocols() {}
 
     /** Returns the refusal of a request that exceeds {@link #MAX_METADATA_REQUEST_BYTES}, or null. */

@@ -23,6 +23,7 @@ public final class SimulatedNetwork {
 
     private final Scheduler scheduler;
     private final Map<String, SimulatedHost> hostsByAddress = new LinkedHashMap<>();
+    private final Map<String, SimulatedHost> redirectedHosts = new LinkedHashMap<>();
     private final int[][] blockCounts = new int[MAX_HOST_COUNT][MAX_HOST_COUNT];
     private final LinkedHashSet<SimulatedConnection> waitingSenders = new LinkedHashSet<>();
     private final List<MessageRule> rules = new ArrayList<>();
@@ -48,6 +49,11 @@ public final class SimulatedNetwork {
         var host = new SimulatedHost(this, name, hostsByAddress.size());
         checkArgument(hostsByAddress.putIfAbsent(host.getAddress(), host) == null, "host %s exists", name);
         return host;
+    }
+
+    /** New connections to the address of {@code host} reach {@code target}, as with an outdated name record. */
+    public void redirectAddress(SimulatedHost host, SimulatedHost target) {
+        redirectedHosts.put(host.getAddress(), target);
     }
 
     public List<SimulatedHost> getHosts() {
@@ -154,7 +160,7 @@ public final class SimulatedNetwork {
     }
 
     SimulatedHost getHostByAddress(String address) {
-        SimulatedHost host = hostsByAddress.get(address);
+        SimulatedHost host = redirectedHosts.getOrDefault(address, hostsByAddress.get(address));
         if (host == null && rewriter != null) {
             host = hostsByAddress.get(UNUSED_HOST_NAME + ":7000");
         }

@@ -59,6 +59,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private final SequencedSet<ChunkId> changedChunkIds = new LinkedHashSet<>();
     private final Queue<FenceResult> fenceResults = new ArrayDeque<>();
     private final Queue<ReportMessage.Builder> queuedMessages = new ArrayDeque<>();
+    private final List<String> otherMemberAddresses;
+    private String memberAddress = "";
     private @Nullable ServerHeartbeat heartbeatActivity;
     private @Nullable LeaderTerm acknowledgedTerm;
     private @Nullable ChunkId lastSlicedChunkId;
@@ -77,7 +79,19 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         this.table = service.table;
         this.closeHandler = closeHandler;
         this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
-        sendMessage(ReportMessage.newBuilder().setHello(service.describeServer()));
+        this.otherMemberAddresses = service.listConnectedMembers(address);
+        sendMessage(ReportMessage.newBuilder()
+                .setHello(service.describeServer().toBuilder().addAllConnectedMemberAddresses(otherMemberAddresses)));
+    }
+
+    /** Returns the address by which the peer has named itself, or an empty string. */
+    String getMemberAddress() {
+        return memberAddress;
+    }
+
+    /** Returns whether the peer was already connected under another address. */
+    boolean isDuplicate() {
+        return otherMemberAddresses.contains(memberAddress);
     }
 
     boolean isLastSliceSent() {
@@ -140,6 +154,13 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     @Override
     public void onMessage(ReportCommand command, ByteBuf payload) {
+        if (!command.getMemberAddress().isEmpty()) {
+            memberAddress = command.getMemberAddress();
+            if (isDuplicate()) {
+                close("it is another address of " + memberAddress);
+            }
+            return;
+        }
         if (!hasReceived) {
             startReport();
         }

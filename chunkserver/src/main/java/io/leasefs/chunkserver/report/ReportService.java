@@ -25,6 +25,7 @@ public final class ReportService {
     private static final Logger LOG = LoggerFactory.getLogger(ReportService.class);
     private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
+    private static final Duration DUPLICATE_RECONNECT_DELAY = Duration.ofSeconds(30);
 
     final EventLoop loop;
     final Network network;
@@ -87,6 +88,14 @@ public final class ReportService {
         if (peersByAddress.putIfAbsent(address, peer) == null) {
             peer.connect();
         }
+    }
+
+    /** Omits {@code address}, so that a member's own address displaces another name of that member. */
+    List<String> listConnectedMembers(String address) {
+        return peersByAddress.values().stream()
+                .map(peer -> peer.connection == null ? "" : peer.connection.getMemberAddress())
+                .filter(memberAddress -> !memberAddress.isEmpty() && !memberAddress.equals(address))
+                .toList();
     }
 
     ServerHello describeServer() {
@@ -161,7 +170,10 @@ public final class ReportService {
         }
 
         private void scheduleReconnect(String reason) {
-            if (reconnectDelayNanos == 0 || (connection != null && connection.hasReceived())) {
+            if (connection != null && connection.isDuplicate()) {
+                LOG.debug("No report connection to metadata server {}: {}", address, reason);
+                reconnectDelayNanos = DUPLICATE_RECONNECT_DELAY.toNanos();
+            } else if (reconnectDelayNanos == 0 || (connection != null && connection.hasReceived())) {
                 LOG.warn("No report connection to metadata server {}: {}", address, reason);
                 reconnectDelayNanos = MIN_RECONNECT_DELAY.toNanos();
             } else {

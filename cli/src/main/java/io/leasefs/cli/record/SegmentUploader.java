@@ -204,13 +204,12 @@ final class SegmentUploader {
     }
 
     private void detachLostFile(Segment segment) throws IOException, InterruptedException {
-        SegmentRecord record = segment.record;
         long recoveredOffset = waitForRecoveredOffset(segment);
         // Only the frame after the recovered length tells whether the next file can start there.
         while (!spool.waitForInputAfter(segment, recoveredOffset, POLL_INTERVAL)) {
             opener.openFirstFile();
         }
-        SpoolPosition entryPoint = SegmentScanner.findEntryPoint(spool.getLog(), record, recoveredOffset);
+        SpoolPosition entryPoint = SegmentScanner.findEntryPoint(spool.getLog(), segment.record, recoveredOffset);
         spool.restartSegment(segment, recoveredOffset, entryPoint);
         if (!segment.isAcknowledged()) {
             System.err.printf(

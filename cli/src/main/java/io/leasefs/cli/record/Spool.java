@@ -279,13 +279,16 @@ final class Spool {
 
     /**
      * Returns whether the segment has ended or has a flush target after {@code offset}, and otherwise waits briefly for
-     * a change.
+     * a change. The segment's file holds the input up to {@code offset}, so the flush targets in it are acknowledged.
      */
     @SuppressWarnings("WaitNotInLoop") // The caller polls.
     synchronized boolean waitForInputAfter(Segment segment, long offset, Duration timeout) throws InterruptedException {
         FlushTarget target = segment.flushTargets.peekLast();
         if (segment.record.hasEndOffset() || (target != null && target.offset() > offset)) {
             return true;
+        }
+        if (target != null) {
+            acknowledgeFlush(segment, target);
         }
         wait(timeout.toMillis());
         return false;

@@ -41,8 +41,8 @@ class SpoolDirectory implements Closeable {
     }
 
     /**
-     * Opens each of a feed's directories below {@code parent} that is neither empty nor in use, the most recently
-     * written one first. If there is none, it opens an empty one.
+     * Opens each of a feed's directories below {@code parent} that is neither empty nor in use, the one with
+     * the newest input first. If there is none, it opens an empty one.
      */
     static List<SpoolDirectory> openDefaultDirectories(Path parent, String clusterId, String feedName)
             throws IOException {
@@ -69,12 +69,15 @@ class SpoolDirectory implements Closeable {
         return directories;
     }
 
-    /** Returns 0 for an empty spool. */
+    /** Returns the time of the last input, 1 if there is only an index, and 0 for an empty spool. A drain writes only the index. */
     private static long getWriteTimeMillis(Path path) {
         File[] files = path.toFile().listFiles((_, name) -> !name.equals(LOCK_NAME));
         return files == null
                 ? 0
-                : Arrays.stream(files).mapToLong(File::lastModified).max().orElse(0);
+                : Arrays.stream(files)
+                        .mapToLong(file -> file.getName().startsWith(DataFile.DATA_PREFIX) ? file.lastModified() : 1)
+                        .max()
+                        .orElse(0);
     }
 
     private static Optional<SpoolDirectory> tryOpenDirectory(Path path) throws IOException {

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -101,6 +102,46 @@ class SpoolFaultTest extends SimulatedRecorder {
                     .doesNotThrowAnyException();
         }
         return super.readWallClock();
+    }
+
+    /** A backlog stops the input on a nearly full disk, and a restart needs more input before it opens a file. */
+    @Test
+    void recoveredInputIsNoBacklog() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + ABSOLUTE_MP4);
+        for (int step = 0; !spool.hasFlushTarget(); step++) {
+            addStep(clip, step);
+        }
+        Segment segment = spool.listSegments().getFirst();
+        long recoveredOffset = segment.flushTargets.getLast().offset();
+
+        assertThat(spool.waitForInputAfter(segment, recoveredOffset, Duration.ofMillis(1)))
+                .isFalse();
+
+        assertThat(spool.hasFlushTarget()).isFalse();
+    }
+
+    @Test
+    void continuesDefaultSpoolWithNewestInputAlthoughAnotherWasDrainedLater() throws Exception {
+        Path parent = directory.resolve("spools");
+        SpoolDirectory drained =
+                SpoolDirectory.openDefaultDirectories(parent, "cluster", "/a").getFirst();
+        drained.close();
+        Path livePath =
+                Files.createDirectory(Path.of(drained.getPath().toString().replaceAll("1$", "2")));
+        List<Path> files = List.of(
+                drained.getPath().resolve("data-0"),
+                livePath.resolve("data-0"),
+                drained.getPath().resolve("index"));
+        for (int index = 0; index < files.size(); index++) {
+            Files.setLastModifiedTime(Files.createFile(files.get(index)), FileTime.fromMillis(1000L * (index + 1)));
+        }
+
+        List<SpoolDirectory> directories = SpoolDirectory.openDefaultDirectories(parent, "cluster", "/a");
+
+        for (SpoolDirectory openDirectory : directories) {
+            openDirectory.close();
+        }
+        assertThat(directories).extracting(SpoolDirectory::getPath).containsExactly(livePath, drained.getPath());
     }
 
     @ParameterizedTest

@@ -183,7 +183,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
     }
 
     @Test
-    void rollOverAcrossFailoverOpensNoConnectionAndCreatesReservesLater() throws IOException {
+    void firstFlushOfRollOverAcrossFailoverOpensNoConnection() throws IOException {
         var connectionIds = new HashSet<Long>();
         cluster.getNetwork().observeSends(envelope -> {
             if (envelope.protocol().equals(Protocols.PIPELINE)
@@ -197,11 +197,9 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
 
         cluster.waitForResult(writer.close());
         flushNext(writerClient.createFile("/next").getAsyncWriter(), 1000);
-        cluster.runFor(Duration.ofMillis(500));
 
         assertThat(connectionIds).isEqualTo(earlierIds);
-        assertThat(cluster.getFile("/next").getOpenChunks()).hasSize(1);
-        cluster.runFor(Duration.ofSeconds(3));
+        cluster.runFor(Duration.ofMillis(500));
         assertThat(cluster.getFile("/next").getOpenChunks()).hasSize(3);
     }
 

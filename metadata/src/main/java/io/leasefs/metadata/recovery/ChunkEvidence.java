@@ -60,11 +60,15 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         }
         long endOffset = mergeExtents().getEndOffset();
         boolean acceptsTornTail = countReplicas() == Protocols.REPLICA_COUNT;
+        // A read error may hide intact packets. Those after it show that the shorter replicas may be rolled back.
+        boolean hasHiddenPackets = streamReplicas()
+                .map(FenceResult::getDamage)
+                .anyMatch(damage -> damage.getHasReadError() && hasPacketsAfter(damage, endOffset));
         return isComplete
+                && !hasHiddenPackets
                 && streamReplicas()
                         .map(FenceResult::getDamage)
-                        .filter(damage -> damage.getLaterExtentsList().stream()
-                                .allMatch(extent -> extent.getEndOffset() <= endOffset))
+                        .filter(damage -> !hasPacketsAfter(damage, endOffset))
                         .map(ReplicaDamage::getTail)
                         .anyMatch(tail -> tail == ReplicaDamage.Tail.INTACT
                                 || (tail == ReplicaDamage.Tail.POSSIBLY_TORN && acceptsTornTail));
@@ -112,6 +116,10 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .mapToLong(Progress::getFlushPoint)
                 .max()
                 .orElse(0);
+    }
+
+    private static boolean hasPacketsAfter(ReplicaDamage damage, long offset) {
+        return damage.getLaterExtentsList().stream().anyMatch(extent -> extent.getEndOffset() > offset);
     }
 
     private Optional<Progress> findCommitted() {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.location.SliceCursor;
@@ -69,6 +70,7 @@ public final class ReportReceiver {
     private ReportListener listener = ReportListener.FOLLOWER;
     private Consumer<CommittedFlushes> flushObserver = _ -> {};
     private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
+    private Supplier<String> ownAddressSource = () -> "";
     private long nowNanos;
 
     /** The first reported position that was ahead of the log since the log last reached this field. */
@@ -89,8 +91,9 @@ public final class ReportReceiver {
         this.replicas = replicas;
     }
 
-    public void setMembershipSource(Supplier<Membership> source) {
+    public void setMembershipSource(Supplier<Membership> source, Supplier<String> addressSource) {
         membershipSource = source;
+        ownAddressSource = Suppliers.memoize(addressSource::get);
     }
 
     /** Unlike the listener, {@code observer} does not change with the leadership. */
@@ -184,6 +187,16 @@ public final class ReportReceiver {
     private @Nullable ReportStream openStream(Connection<ReportCommand> connection, ReportMessage message) {
         ServerHello hello = message.getHello();
         ServerState server = directory.findServer(hello.getEndpoint().getStorageId());
+        if (server != null && server.getStream().isOpen) {
+            // The chunk server may know this member under two addresses.
+            String ownAddress = ownAddressSource.get();
+            connection.send(
+                    ReportCommand.newBuilder().setMemberAddress(ownAddress).build());
+            if (hello.getConnectedMemberAddressesList().contains(ownAddress)) {
+                // The chunk server closes this second connection.
+                return null;
+            }
+        }
         if (server != null) {
             closeStream(server.getStream());
         }

@@ -103,9 +103,9 @@ public final class StorageManager {
         return receiver.acceptConnection(connection);
     }
 
-    /** Informs each chunk server of the membership that {@code source} returns, and of its changes. */
-    public void announceMembership(Supplier<Membership> source) {
-        receiver.setMembershipSource(source);
+    /** Informs each chunk server of the membership that {@code source} returns, of its changes, and of this member's address. */
+    public void announceMembership(Supplier<Membership> source, Supplier<String> addressSource) {
+        receiver.setMembershipSource(source, addressSource);
     }
 
     /** Runs on every member after each whole log entry. */

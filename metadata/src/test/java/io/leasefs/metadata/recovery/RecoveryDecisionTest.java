@@ -114,6 +114,16 @@ class RecoveryDecisionTest {
     }
 
     @Test
+    void shortReplicasProveNoEndBeforePacketsBehindAReadError() {
+        FenceResult.Builder unreadable = createDamaged(120, Tail.INTACT, 130, 200).toBuilder();
+        unreadable.getDamageBuilder().setHasReadError(true);
+        FenceResult rolledBack = createRestarted(0, 100, 100);
+        var chunks = List.of(createEvidence(0, true, rolledBack, rolledBack, unreadable.build()));
+
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndUnproven(0, 120));
+    }
+
+    @Test
     void acceptsTornTailOnlyIfAllThreeReplicasArePresent() {
         FenceResult torn = createDamaged(100, Tail.POSSIBLY_TORN);
 

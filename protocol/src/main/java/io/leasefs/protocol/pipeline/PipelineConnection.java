@@ -37,6 +37,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private final Map<Long, PipelineStream> streams = new LinkedHashMap<>();
     private final Connection<PipelineRequest> connection;
     private final HeartbeatMonitor monitor;
+    private final long connectNanoTime;
     private long lastStreamId;
     private int unusedHeartbeatCount;
     private long probeNanos;
@@ -47,6 +48,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         this.address = address;
         this.loop = loop;
         this.observer = observer;
+        this.connectNanoTime = loop.getNanoTime();
         this.connection = network.connect(Protocols.PIPELINE, address, loop, this);
         this.monitor = HeartbeatMonitor.startForPipeline(loop, this::sendHeartbeat, this::handleSilence);
     }
@@ -123,6 +125,14 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         disconnect(false);
     }
 
+    /** See {@link Protocols#MIN_REFUSED_CONNECTION_AGE}. */
+    void closeAfterRefusal() {
+        if (streams.isEmpty()
+                && loop.getNanoTime() - connectNanoTime > Protocols.MIN_REFUSED_CONNECTION_AGE.toNanos()) {
+            close();
+        }
+    }
+
     @Override
     public void onMessage(PipelineResponse response, ByteBuf payload) {
         monitor.recordReceive();
@@ -137,6 +147,9 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
         }
         if (response.hasFailure()) {
             removeStream(stream);
+            if (response.getFailure().getSuspectStorageId() == stream.peerStorageId) {
+                closeAfterRefusal();
+            }
             stream.handleFailure(response.getFailure());
         } else {
             stream.handleResponse(response);

@@ -34,6 +34,9 @@ public final class QueryStream extends PipelineStream {
         if (!isWatch || view.getState() != ReplicaView.State.CONTINUOUS) {
             connection.removeStream(this);
         }
+        if (view.getState() == ReplicaView.State.ABSENT) {
+            connection.closeAfterRefusal();
+        }
         listener.onView(view);
     }
 

@@ -77,6 +77,11 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
         }
         answeredSendNanos = Math.max(answeredSendNanos, read.sendNanos);
         if (response.hasFailure()) {
+            if (response.getFailure().getCode() == ErrorCode.REPLICA_UNAVAILABLE
+                    && pendingReads.isEmpty()
+                    && clock.getNanos() > Protocols.MIN_REFUSED_CONNECTION_AGE.toNanos()) {
+                close();
+            }
             read.listener.onFailure(response.getFailure());
             return;
         }
