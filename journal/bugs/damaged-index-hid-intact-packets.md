@@ -11,6 +11,7 @@ list. Otherwise the index ends with a second list that has its own checksum. Wit
 if it matches the seal's footprint and all its packets are intact and gapless. A rebuilt index is never stored. Searching the segments for the
 file's packets was rejected: it could find uncommitted bytes of another chunk.
 
-**Cost.** About 12 bytes per extent, in shared log 3. Losing a whole small index in the log still costs that replica.
+**Cost.** About 12 bytes per extent, in shared log 3. A later model-run test lost a whole sector, which held both lists of a chunk under
+15 MiB. Padding now keeps them 4 KiB apart, which costs up to 4 KiB per replica in the log.
 
-**Test.** `DamagedIndexTest.servesAllPacketsAfterDamageToAnyByteOfIndex`.
+**Tests.** `DamagedIndexTest.servesAllPacketsAfterDamageToAnyByteOfIndex` and `servesAllPacketsAfterLossOfAnySectorOfSmallIndex`.

@@ -58,8 +58,12 @@ final class UnreadableSectorTest {
     @Test
     void restoresDamagedTableFromItsCopy() throws IOException {
         writeReplicas(StoreType.LOG);
-        for (int position = 0; position < getLastBatchPosition(); position += Disk.BLOCK_BYTES) {
+        int batchBytes;
+        for (int position = 0; position < getLastBatchPosition(); position += batchBytes) {
             writeReplicas(StoreType.LOG);
+            ByteBuffer segment = ByteBuffer.wrap(fixture.simulatedDisk.readFile(SEGMENT_PATH));
+            int contentBytes = 3 * Integer.BYTES + segment.getInt(position + 4) + segment.getInt(position + 8);
+            batchBytes = Math.ceilDiv(contentBytes, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
             fixture.simulatedDisk.flipBit(SEGMENT_PATH, position + 5);
 
             assertThat(restartAndListDamage()).as("position %d", position).isEmpty();

@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
@@ -14,7 +15,13 @@ final class ForgetGatewayCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
-        List<ClusterStatus> servers = connection.fetchGroupStatus().getStatuses().stream()
+        var deadline = new Deadline(MetadataProbe.ELECTION_TIMEOUT.multipliedBy(3));
+        GroupStatus group = connection.fetchGroupStatus();
+        while (group.getStatuses().isEmpty()) {
+            deadline.waitForNextPoll("no metadata server answers" + group.describeProblems());
+            group = connection.fetchGroupStatus();
+        }
+        List<ClusterStatus> servers = group.getStatuses().stream()
                 .filter(status -> status.getNodesList().stream()
                         .anyMatch(node -> node.getName().equals(name)))
                 .toList();

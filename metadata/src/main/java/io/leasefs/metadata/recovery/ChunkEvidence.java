@@ -61,11 +61,12 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         long endOffset = mergeExtents().getEndOffset();
         boolean acceptsTornTail = countReplicas() == Protocols.REPLICA_COUNT;
         // A read error may hide intact packets. Those after it show that the shorter replicas may be rolled back.
-        boolean hasHiddenPackets = streamReplicas()
+        if (streamReplicas()
                 .map(FenceResult::getDamage)
-                .anyMatch(damage -> damage.getHasReadError() && hasPacketsAfter(damage, endOffset));
+                .anyMatch(damage -> damage.getHasReadError() && hasPacketsAfter(damage, endOffset))) {
+            return false;
+        }
         return isComplete
-                && !hasHiddenPackets
                 && streamReplicas()
                         .map(FenceResult::getDamage)
                         .filter(damage -> !hasPacketsAfter(damage, endOffset))

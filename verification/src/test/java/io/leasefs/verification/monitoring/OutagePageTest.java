@@ -73,11 +73,7 @@ final class OutagePageTest {
 
         commands.runCommand("admin", "dismiss-feeds", "/crashed/007.ts").assertSuccess();
         commands.runCommand("admin", "dismiss-feeds", "/").assertSuccess();
-        commands.runCommand(
-                        "admin",
-                        "forget-gateway",
-                        nodes.getGateways().getFirst().getAddress())
-                .assertSuccess();
+        forgetGatewayDuringPause(leader);
         browser.waitForText("#condition-reason", "^metadata_server_unreachable, feed_never_started$");
 
         nodes.getCredentials().issueCertificates(List.of("127.0.0.1", "127.0.0.2"), Duration.ofDays(20));
@@ -127,6 +123,23 @@ final class OutagePageTest {
         healthy.sendSignal("KILL");
         browser.waitForText("#recordings tr", "/lot/camera-3.ts\\s+ended abnormally");
         assertThat(browser.getTexts("#recordings tr")).noneMatch(row -> row.contains("/lot/camera-1.ts"));
+    }
+
+    /** The pause outlasts the command's first request. */
+    private void forgetGatewayDuringPause(LocalNode stoppedServer) throws Exception {
+        List<LocalNode> servers = nodes.getMetadataServers().stream()
+                .filter(node -> !node.equals(stoppedServer))
+                .toList();
+        for (LocalNode server : servers) {
+            server.pause();
+        }
+        RunningCommand command = commands.startCommand(
+                "admin", "forget-gateway", nodes.getGateways().getFirst().getAddress());
+        Thread.sleep(Duration.ofSeconds(7));
+        for (LocalNode server : servers) {
+            server.resume();
+        }
+        command.waitForExit().assertSuccess();
     }
 
     private RunningCommand startCamera(String path) throws Exception {

@@ -21,10 +21,11 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
     record EncodedIndex(ChunkId chunkId, long version, ExtentMap extents, ByteBuffer bytes) {
         static EncodedIndex encodeIndex(ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
             ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
+            ByteString footer = ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets));
             SealedIndex index = SealedIndex.newBuilder()
                     .setExtents(extentList)
-                    .setExtentsCopy(IndexSalvage.encodeCopy(extentList))
-                    .setFooter(ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets)))
+                    .setExtentsCopy(IndexSalvage.encodeCopy(extentList, footer.size()))
+                    .setFooter(footer)
                     .build();
             return new EncodedIndex(
                     chunkId, version, ExtentMap.decodeExtents(extentList), ByteBuffer.wrap(index.toByteArray()));

@@ -25,11 +25,17 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, Sealed entry) {
     /** The tag and the length of {@code SealedIndex.extents}. */
     private static final int MAX_PREFIX_BYTES = 6;
 
-    /** Returns {@code SealedIndex.extents_copy}. */
-    static ByteString encodeCopy(ExtentList extents) {
+    /** Returns {@code SealedIndex.extents_copy}. In the log it starts with zeros, so that no block holds parts of both lists. */
+    static ByteString encodeCopy(ExtentList extents, int footerBytes) {
+        boolean hasDedicatedFile = extents.getAddressesCount() > 0
+                && Addresses.getSegment(extents.getAddresses(0)) == Addresses.DEDICATED_SEGMENT;
+        int paddingBytes = hasDedicatedFile ? 0 : Math.max(0, Disk.BLOCK_BYTES - footerBytes);
         byte[] bytes = extents.toByteArray();
-        ByteBuffer copy = ByteBuffer.allocate(bytes.length + TRAILER_BYTES);
-        copy.put(bytes).putInt(bytes.length).putInt(Crc32c.computeChecksum(ByteBuffer.wrap(bytes)));
+        ByteBuffer copy = ByteBuffer.allocate(paddingBytes + bytes.length + TRAILER_BYTES);
+        copy.position(paddingBytes)
+                .put(bytes)
+                .putInt(bytes.length)
+                .putInt(Crc32c.computeChecksum(ByteBuffer.wrap(bytes)));
         return ByteString.copyFrom(copy.flip());
     }
 

@@ -12,6 +12,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.chunkserver.wire.ExtentList;
 import io.leasefs.chunkserver.wire.SealRecord;
+import io.leasefs.protocol.disk.Disk;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,33 @@ final class DamagedIndexTest {
 
             SealedReplica replica = fixture.restartWithOneReplica(SealedReplica.class);
             assertThatThrownBy(replica::readExtent).isInstanceOf(DamagedReplicaException.class);
+            fixture.waitFor(replica.markCorrupt());
+
+            assertThat(replica).as("offset %d", offset).satisfies(_ -> verifyRange(replica, 0, REPLICA_BYTES));
+        }
+    }
+
+    @Test
+    void servesAllPacketsAfterLossOfAnySectorOfSmallIndex() throws IOException {
+        int indexLength = 1;
+        for (int offset = 0; offset < indexLength; offset += 256) {
+            var fixture = new StoreFixture(new LogStoreType(CompactionMode.LAZY), 1, null);
+            UnsealedReplica open = fixture.createReplica();
+            fixture.appendRange(open, 0, REPLICA_BYTES);
+            var written = (SealedLogReplica) fixture.waitFor(open.sealReplica(0, REPLICA_BYTES));
+            fixture.scheduler.runFor(Duration.ofSeconds(30));
+            SealRecord seal = written.createEntry().seal();
+            indexLength = seal.getIndexLength();
+            SealedReplica replica = fixture.restartWithOneReplica(SealedReplica.class);
+            int indexPosition = (int) Addresses.getPosition(seal.getIndexAddress());
+            int sectorPosition = (indexPosition + offset) / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
+            for (int position = Math.max(sectorPosition, indexPosition);
+                    position < Math.min(sectorPosition + Disk.BLOCK_BYTES, indexPosition + indexLength);
+                    position++) {
+                fixture.simulatedDisk.flipBit(
+                        Addresses.getFilePath(seal.getIndexAddress(), written.getSerialNumber()), position);
+            }
+
             fixture.waitFor(replica.markCorrupt());
 
             assertThat(replica).as("offset %d", offset).satisfies(_ -> verifyRange(replica, 0, REPLICA_BYTES));
