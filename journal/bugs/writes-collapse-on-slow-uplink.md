@@ -11,7 +11,9 @@
   the limit counts as progress, so the hedge delay adapts. A server counts a part of a message as input.
 - **Result:** The same `put -r` takes 115 s and sends 136 MB for 128 MB. The recorder has caught up 40 s after the outage.
 - **Cost:** The first large write of each client loop waits for two or more round trips to the head, each with one more sync. So does
-  the next one after a hedge whose pipeline was silent too. The effect on throughput was not measured.
+  the next one after a hedge whose pipeline was silent too. The effect on throughput was not measured. In
+  `bin/simulate-feeds --virtual-machines --fastest-feed --seeds 8`, the worst flush wait went from 141 to 154 simulated ms without a
+  fault, and from 198 to 267 beside a paused server. With `--burst` it went from 496 to 481, and from 522 to 486.
 - **Still open:** The limit falls only after a window is already queued. A drop from 200 to 10 Mbit/s during `put -r` did no harm, but
   in the simulator a drop to 1 Mbit/s, where one window takes over 60 s, fails the upload.
 - **Test:** `SlowUplinkWriterTest`.
