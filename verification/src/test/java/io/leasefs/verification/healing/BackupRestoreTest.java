@@ -124,6 +124,32 @@ final class BackupRestoreTest {
         fixture.cluster.waitUntilFullyReplicated();
     }
 
+    /** The restored server serves only in a new generation, so the returning servers see that one in their first probe. */
+    @Test
+    void serverWithOldDirectoryJoinsAfterTheRestoredServerServes() throws Exception {
+        fixture = new HealingFixture(
+                HealingFixture.SETTINGS.withMetadataServerCount(3).withChunkServerCount(3));
+        fixture.nodes.start();
+        client = fixture.cluster.client();
+        metadataServers = fixture.nodes.getMetadataServers();
+        createFile("/older");
+        Path backup = createBackup("older");
+        createFile("/lost");
+        fixture.runCommand("admin", "wait-until-safe", "--metadata").assertSuccess();
+        restoreBackup(backup, metadataServers.getFirst());
+        waitUntil(
+                "the restored server serves",
+                () -> fixture.nodes.getLeaderStatus().getAlertsList().stream()
+                        .noneMatch(alert -> alert.getKind().equals("restore_waits_for_servers")));
+        createFile("/restored");
+
+        addOtherMembers();
+
+        assertLength("/older", PART_BYTES);
+        assertLength("/restored", PART_BYTES);
+        fixture.runCommand("stat", "/lost").assertFailure("does not exist");
+    }
+
     private void assertTokensAreSuspendedUntilResumed(Token keptToken, Token revokedToken) throws Exception {
         for (Token token : List.of(keptToken, revokedToken)) {
             assertThatThrownBy(() -> client.withToken(token).getStatus("/appended"))

@@ -68,8 +68,11 @@ final class RaftMember implements AutoCloseable {
     private volatile LogPosition lastSeenPosition = LogPosition.EMPTY;
     private volatile Membership membership;
 
-    /** Whether the group has accepted a loss without this member, whose entries may then differ at equal terms. */
-    private volatile boolean hasMissedAcceptedLoss;
+    /**
+     * The last index of a log from before a restore or an accepted loss, or 0. Entries up to it may differ from the
+     * leader's at equal terms.
+     */
+    private volatile long obsoleteLogEndIndex;
 
     private volatile LongSupplier commitIndex = () -> 0;
     private final AtomicLong roundCount = new AtomicLong();
@@ -198,7 +201,9 @@ final class RaftMember implements AutoCloseable {
      * be committed, as after an override or an accepted loss. JRaft cannot undo an applied entry, so the member then stops, and is refilled.
      */
     boolean stopIfDiverged(long leaderTerm, long index, long term) {
-        if (!hasMissedAcceptedLoss && !node.contradictsCommittedEntry(leaderTerm, index, term)) {
+        // Beyond an obsolete log no append matches, and an image replaces all of it. Index 0 matches no entry.
+        boolean isInObsoleteLog = index > 0 && index <= obsoleteLogEndIndex;
+        if (!isInObsoleteLog && !node.contradictsCommittedEntry(leaderTerm, index, term)) {
             return false;
         }
         var failure = new IOException(
@@ -377,7 +382,7 @@ final class RaftMember implements AutoCloseable {
                 && !state.hasLostEntries()
                 && response.getGeneration() > bridge.getGeneration()
                 && response.getLastLogTerm() >= position.term() + MIN_OVERRIDE_TERM_STEP) {
-            hasMissedAcceptedLoss = true;
+            obsoleteLogEndIndex = position.index();
         }
         // A log that has lost entries uses their terms and indexes again, so even a longer one may lack those of this
         // log.
