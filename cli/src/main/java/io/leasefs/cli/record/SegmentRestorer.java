@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the segments of a stored index from the intact input. A gap in the input ends a segment at the boundary before
- * it, and another segment starts at the first entry point after it.
+ * it, and another segment starts at the first entry point after it. If the live segment has none yet, a remainder keeps its
+ * header for the next input.
  */
 final class SegmentRestorer {
     /** The distance between the flush targets of a restored segment. Each flush frees space in the spool. */
@@ -39,6 +40,7 @@ final class SegmentRestorer {
     private @Nullable SegmentRecord restoreFirstPart(SegmentRecord record) throws IOException {
         long checkpointOffset = record.getCheckpoint().getOffset();
         if (checkpointOffset > log.getEndOffset()) {
+            keepHeader(record, record.getCheckpoint(), log.getEndOffset());
             return null;
         }
         long intactEndOffset = log.getIntactEndOffset(checkpointOffset);
@@ -52,13 +54,12 @@ final class SegmentRestorer {
             segments.add(new Segment(part.build()));
             return null;
         }
-        if (record.getIsRemainder()) {
-            return null;
-        }
         var segment = new Segment(part.build());
         var scanner = new SegmentScanner(record);
         scanEndedSegment(segment, scanner, endOffset);
-        segments.add(segment);
+        if (!record.getIsRemainder()) {
+            segments.add(segment);
+        }
         return intactEndOffset < Math.min(endOffset, log.getEndOffset())
                 ? findPartAfterGap(part, scanner, intactEndOffset, endOffset)
                 : null;
@@ -108,10 +109,13 @@ final class SegmentRestorer {
     private @Nullable SegmentRecord findPartAfterGap(
             SegmentRecord.Builder record, SegmentScanner scanner, long gapOffset, long endOffset) throws IOException {
         SpoolPosition header = scanner.createPosition(gapOffset, record.getCheckpoint());
+        long lastGapEndOffset = log.getEndOffset();
         for (long offset = log.getIntactStartOffset(gapOffset); offset < Math.min(endOffset, log.getEndOffset()); ) {
+            lastGapEndOffset = offset;
             SpoolPosition start = header.toBuilder().setOffset(offset).build();
             if (!header.getHeader().isEmpty()) {
-                start = findFirstEntryPoint(record.clone().setCheckpoint(start).build());
+                start = findFirstEntryPoint(
+                        record.clone().setCheckpoint(start).setFollowsGap(true).build());
             }
             if (start != null && start.getOffset() < endOffset) {
                 System.err.printf(
@@ -119,16 +123,33 @@ final class SegmentRestorer {
                         gapOffset, start.getOffset());
                 return record.setStart(record.getFileId() == 0 ? start : record.getStart())
                         .setCheckpoint(start)
+                        .clearFollowsGap()
                         .build();
             }
             offset = log.getIntactStartOffset(log.getIntactEndOffset(offset));
         }
+        System.err.printf("leasefs: the spool is damaged at offset %d; skipping to the next key frame%n", gapOffset);
+        keepHeader(record.build(), header, lastGapEndOffset);
         return null;
+    }
+
+    /** If {@code record} is live, adds a remainder whose search for an entry point starts at {@code gapEndOffset}. */
+    private void keepHeader(SegmentRecord record, SpoolPosition header, long gapEndOffset) {
+        if (record.hasEndOffset() || header.getHeader().isEmpty() || gapEndOffset == 0) {
+            return;
+        }
+        SpoolPosition start = header.toBuilder().setOffset(gapEndOffset).build();
+        segments.add(new Segment(SegmentRecord.newBuilder()
+                .setStart(start)
+                .setCheckpoint(start)
+                .setStreamStartOffset(record.getStreamStartOffset() < gapEndOffset ? record.getStreamStartOffset() : 0)
+                .setIsRemainder(true)
+                .setFollowsGap(true)
+                .build()));
     }
 
     private @Nullable SpoolPosition findFirstEntryPoint(SegmentRecord record) throws IOException {
         var scanner = new SegmentScanner(record);
-        scanner.skipToNextBoundary();
         while (scanner.scanStoredBytes(log)) {
             List<EntryPoint> entryPoints = scanner.drainEntryPoints();
             if (!entryPoints.isEmpty()) {

@@ -18,6 +18,7 @@ import java.util.Map;
 final class SegmentScanner implements SplitListener {
     private static final int READ_BYTES = 64 << 10;
     private static final int MAX_GROUP_FRAME_COUNT = 1024;
+    private static final int MIN_VERIFIED_ID_BYTES = 4;
 
     private final BoundaryScanner scanner = new BoundaryScanner(this);
     private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
@@ -26,6 +27,9 @@ final class SegmentScanner implements SplitListener {
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
     private final Map<Long, ByteString> splitReplacementsByOffset = new LinkedHashMap<>();
     private long offset;
+    private long verificationStartOffset = Long.MAX_VALUE;
+    private int verifiedIdBytes;
+    private boolean isRefuted;
 
     SegmentScanner(SegmentRecord segment) {
         streamStartOffset = segment.getStreamStartOffset();
@@ -34,6 +38,9 @@ final class SegmentScanner implements SplitListener {
             scanner.scanBytes(segment.getCheckpoint().getHeader().asReadOnlyByteBuffer());
             scanner.resumeAtBoundary(offset - streamStartOffset);
             entryPoints.clear();
+        }
+        if (segment.getFollowsGap()) {
+            scanner.skipToNextBoundary();
         }
     }
 
@@ -67,9 +74,18 @@ final class SegmentScanner implements SplitListener {
                 .build();
     }
 
-    /** Declares that the checkpoint is no boundary. */
-    void skipToNextBoundary() {
-        scanner.skipToNextBoundary();
+    /** Starts to check whether the unscanned bytes have elements at the offsets that the scanned sizes predict. */
+    void startVerification() {
+        verificationStartOffset = offset;
+    }
+
+    boolean isConfirmed() {
+        return verifiedIdBytes >= MIN_VERIFIED_ID_BYTES;
+    }
+
+    /** Returns whether an invalid element came before the confirmation. */
+    boolean isRefuted() {
+        return isRefuted;
     }
 
     static SpoolPosition convertToPosition(EntryPoint entryPoint) {
@@ -81,7 +97,12 @@ final class SegmentScanner implements SplitListener {
 
     /** Scans some of the bytes that {@code log} has beyond the scanned ones, and returns false at a gap or the end. */
     boolean scanStoredBytes(SpoolLog log) throws IOException {
-        scanner.scanBytes(readUnscannedBytes(log));
+        return scanStoredBytes(log, Long.MAX_VALUE);
+    }
+
+    /** Like the method above, but also returns false at {@code endOffset}. */
+    boolean scanStoredBytes(SpoolLog log, long endOffset) throws IOException {
+        scanner.scanBytes(readUnscannedBytes(log, endOffset));
         offset += buffer.remaining();
         return buffer.hasRemaining();
     }
@@ -142,17 +163,30 @@ final class SegmentScanner implements SplitListener {
 
     /** Returns whether the unscanned bytes of {@code log} belong to the scanned stream. */
     boolean isContinued(SpoolLog log) throws IOException {
-        return scanner.isContinuedBy(readUnscannedBytes(log));
+        return scanner.isContinuedBy(readUnscannedBytes(log, Long.MAX_VALUE));
     }
 
-    private ByteBuffer readUnscannedBytes(SpoolLog log) throws IOException {
-        log.readBytes(offset, buffer.clear().limit(Math.clamp(log.getIntactEndOffset(offset) - offset, 0, READ_BYTES)));
+    private ByteBuffer readUnscannedBytes(SpoolLog log, long endOffset) throws IOException {
+        long byteCount = Math.min(endOffset, log.getIntactEndOffset(offset)) - offset;
+        log.readBytes(offset, buffer.clear().limit(Math.clamp(byteCount, 0, READ_BYTES)));
         return buffer.flip();
     }
 
     @Override
     public void addEntryPoint(EntryPoint entryPoint) {
         entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
+    }
+
+    @Override
+    public void addMediaElement(long streamOffset, int idBytes) {
+        if (streamStartOffset + streamOffset >= verificationStartOffset && !isRefuted && !isConfirmed()) {
+            verifiedIdBytes += idBytes;
+        }
+    }
+
+    @Override
+    public void addInvalidElement() {
+        isRefuted |= offset >= verificationStartOffset && !isConfirmed();
     }
 
     @Override

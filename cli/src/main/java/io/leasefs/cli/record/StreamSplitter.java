@@ -1,6 +1,7 @@
 package io.leasefs.cli.record;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.cli.record.ContinuationCheck.Decision;
 import io.leasefs.cli.record.Segment.FlushTarget;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
@@ -28,6 +29,10 @@ final class StreamSplitter {
         /** An earlier process received the stream, and this one's input may be another stream. */
         boolean isRestored;
 
+        /** Set while a restored stream has new input that {@code scanner} must not get yet. */
+        @Nullable
+        ContinuationCheck check;
+
         LiveStream(Segment segment) {
             this.segment = segment;
             scanner = new SegmentScanner(segment.record);
@@ -42,6 +47,7 @@ final class StreamSplitter {
     private final InstantSource wallClock;
     private final LongSupplier monotonicMillis;
     private final FlushSchedule schedule;
+    private final long restoredEndOffset;
     private @Nullable LiveStream stream;
     private @Nullable Segment lastReportedSegment;
     private long stopDeadlineMillis = Long.MAX_VALUE;
@@ -60,14 +66,22 @@ final class StreamSplitter {
         this.wallClock = wallClock;
         this.monotonicMillis = monotonicMillis;
         this.schedule = new FlushSchedule(flushSettings, monotonicMillis.getAsLong());
+        restoredEndOffset = spool.getLog().getEndOffset();
         Segment segment = spool.findLiveSegment();
         if (segment != null) {
-            var restoredStream = new LiveStream(segment);
-            restoredStream.isRestored = true;
-            stream = restoredStream;
-            while (restoredStream.scanner.scanStoredBytes(spool.getLog())) {
-                handleScanResults(restoredStream);
-            }
+            long restartOffset = segment.record.getRestartOffset();
+            boolean isUndecided = segment.record.hasRestartOffset()
+                    && restartOffset >= segment.record.getCheckpoint().getOffset();
+            restoreStream(segment, isUndecided ? restartOffset : restoredEndOffset);
+        }
+    }
+
+    private void restoreStream(Segment segment, long restartOffset) throws IOException {
+        var restoredStream = new LiveStream(segment);
+        restoredStream.isRestored = true;
+        stream = restoredStream;
+        while (restoredStream.scanner.scanStoredBytes(spool.getLog(), restartOffset)) {
+            handleScanResults(restoredStream);
         }
     }
 
@@ -92,12 +106,12 @@ final class StreamSplitter {
     /** Scans the new bytes, and sets a flush target or completes a stop if either is due. A retry repeats nothing. */
     synchronized void runTimers() throws IOException {
         long nowMillis = monotonicMillis.getAsLong();
-        scanNewBytes(nowMillis);
+        scanNewBytes(nowMillis, false);
         LiveStream live = stream;
         if (stopDeadlineMillis != Long.MAX_VALUE
                 && !isStopped
                 && (live == null
-                        || live.isRestored
+                        || (live.isRestored && live.check == null)
                         || nowMillis >= stopDeadlineMillis
                         || !schedule.mayKeyFrameFollow(live.scanner.getFormat(), nowMillis))) {
             stopAtBoundary();
@@ -128,6 +142,7 @@ final class StreamSplitter {
     /** Returns whether the bytes after the last boundary fill so much of the spool that no upload can make room. */
     synchronized boolean exceedsSpool() {
         return stream != null
+                && stream.check == null
                 && stream.lastTargetOffset >= stream.scanner.getBoundary()
                 && spool.isFullWithoutBacklog()
                 && spool.getLog().getEndOffset() - stream.scanner.getBoundary() > spool.getCapacityBytes() * 3 / 8;
@@ -149,10 +164,10 @@ final class StreamSplitter {
      */
     synchronized long endInput(boolean isComplete) throws IOException {
         long discardedBytes = 0;
-        scanNewBytes(monotonicMillis.getAsLong());
+        scanNewBytes(monotonicMillis.getAsLong(), true);
         if (!isStopped && stream != null) {
-            long endOffset = getStreamEndOffset(stream, isComplete && !stream.isRestored);
-            boolean isReported = !stream.isRestored && !stream.segment.record.getIsRemainder();
+            long endOffset = getStreamEndOffset(stream, isComplete && hasNewInput());
+            boolean isReported = hasNewInput() && !stream.segment.record.getIsRemainder();
             discardedBytes = isReported ? stream.scanner.getOffset() - endOffset : 0;
             spool.endLiveSegment(stream.segment, endOffset);
             stream = null;
@@ -175,28 +190,91 @@ final class StreamSplitter {
         spool.saveIndexIfStale();
     }
 
-    private void scanNewBytes(long nowMillis) throws IOException {
-        LiveStream live = stream;
-        if (live == null) {
-            return;
-        }
+    private boolean hasNewInput() {
+        return spool.getLog().getEndOffset() > restoredEndOffset;
+    }
+
+    private void scanNewBytes(long nowMillis, boolean hasInputEnded) throws IOException {
         SpoolLog log = spool.getLog();
-        if (live.isRestored && !isStopped && live.scanner.getOffset() < log.getEndOffset()) {
-            if (live.scanner.isContinued(log)) {
+        LiveStream live = stream;
+        for (; live != null && live.isRestored; live = stream) {
+            Decision decision = !isStopped && live.scanner.getOffset() < log.getEndOffset()
+                    ? examineNewInput(live, nowMillis, hasInputEnded)
+                    : null;
+            if (decision == null) {
+                return;
+            }
+            if (decision.nextStart() == null) {
                 continueStream(live);
             } else {
-                long offset = live.scanner.getOffset();
-                live = new LiveStream(spool.replaceLiveSegment(
-                        live.segment, getStreamEndOffset(live, false), createRecord(createPosition(offset), offset)));
-                stream = live;
+                replaceRestoredStream(live, decision.nextStart());
             }
+        }
+        if (live == null) {
+            return;
         }
         handleScanResults(live);
         while (live.scanner.scanStoredBytes(log)) {
             handleScanResults(live);
             schedule.recordInput(live.scanner.getBoundary(), nowMillis);
-            hasNewKeyFrame = hasNewKeyFrame || live.scanner.hasKeyFrame();
+            hasNewKeyFrame = hasNewKeyFrame || (hasNewInput() && live.scanner.hasKeyFrame());
         }
+    }
+
+    private @Nullable Decision examineNewInput(LiveStream live, long nowMillis, boolean hasInputEnded)
+            throws IOException {
+        SpoolLog log = spool.getLog();
+        long restartOffset = live.scanner.getOffset();
+        ContinuationCheck check = live.check;
+        if (check == null) {
+            if (!live.scanner.isContinued(log)) {
+                return Decision.createNewStream(restartOffset);
+            }
+            SpoolPosition restartPosition = live.scanner.createPosition(restartOffset, live.lastEntryPoint);
+            if (restartPosition.getHeader().isEmpty()
+                    || !(live.segment.record.getFollowsGap() || hasElements(live.scanner.getFormat()))) {
+                return Decision.CONTINUATION;
+            }
+            check = new ContinuationCheck(
+                    log,
+                    live.segment.record.toBuilder()
+                            .setCheckpoint(live.lastEntryPoint)
+                            .build(),
+                    restartPosition,
+                    nowMillis);
+            live.check = check;
+        }
+        if (check.getOffset() < log.getEndOffset()) {
+            schedule.recordInput(live.scanner.getBoundary(), nowMillis);
+        }
+        Decision decision = check.examineInput(nowMillis, spool.isFullWithoutBacklog(), hasInputEnded);
+        if (decision == null && live.segment.record.getRestartOffset() != restartOffset) {
+            spool.changeRecord(live.segment, record -> record.setRestartOffset(restartOffset));
+        }
+        return decision;
+    }
+
+    private void replaceRestoredStream(LiveStream live, SpoolPosition start) throws IOException {
+        long restartOffset = live.scanner.getOffset();
+        if (start.getOffset() != restartOffset || !start.getHeader().isEmpty()) {
+            System.err.printf(
+                    "leasefs: input is missing in the spool, at or before offset %d; the next file continues at offset %d%n",
+                    restartOffset, start.getOffset());
+        }
+        long streamStartOffset =
+                start.getHeader().isEmpty() ? start.getOffset() : live.segment.record.getStreamStartOffset();
+        Segment segment = spool.replaceLiveSegment(
+                live.segment, getStreamEndOffset(live, false), createRecord(start, streamStartOffset));
+        if (start.getOffset() < restartOffset) {
+            // The end of the spool may have another gap.
+            restoreStream(segment, restartOffset);
+        } else {
+            stream = new LiveStream(segment);
+        }
+    }
+
+    private static boolean hasElements(ContainerFormat format) {
+        return format == ContainerFormat.FRAGMENTED_MP4 || format == ContainerFormat.MATROSKA;
     }
 
     private static SpoolPosition createPosition(long offset) {
@@ -205,6 +283,10 @@ final class StreamSplitter {
 
     private void continueStream(LiveStream live) {
         live.isRestored = false;
+        live.check = null;
+        if (live.segment.record.hasRestartOffset()) {
+            spool.changeRecord(live.segment, SegmentRecord.Builder::clearRestartOffset);
+        }
         if (live.segment.record.getIsRemainder()) {
             spool.changeRecord(live.segment, record -> record.clearIsRemainder().setPeriodMillis(getCurrentPeriod()));
         }
@@ -248,11 +330,12 @@ final class StreamSplitter {
             spool.endLiveSegment(live.segment, boundary);
             stream = null;
         } else {
-            live.segment = spool.replaceLiveSegment(
-                    live.segment,
-                    boundary,
-                    createRecord(start, live.segment.record.getStreamStartOffset())
-                            .setPreviousEndOffset(boundary));
+            SegmentRecord.Builder remainder = createRecord(start, live.segment.record.getStreamStartOffset())
+                    .setPreviousEndOffset(boundary);
+            if (live.segment.record.hasRestartOffset()) {
+                remainder.setRestartOffset(live.segment.record.getRestartOffset());
+            }
+            live.segment = spool.replaceLiveSegment(live.segment, boundary, remainder);
         }
     }
 
@@ -301,8 +384,7 @@ final class StreamSplitter {
         if (isHeaderless(live) || live.isRestored || live.segment.equals(lastReportedSegment)) {
             return;
         }
-        ContainerFormat format = live.scanner.getFormat();
-        if ((format == ContainerFormat.FRAGMENTED_MP4 || format == ContainerFormat.MATROSKA)
+        if (hasElements(live.scanner.getFormat())
                 && live.scanner
                         .createPosition(0, live.lastEntryPoint)
                         .getHeader()

@@ -82,6 +82,11 @@ abstract class ElementParser implements ContainerParser {
         collectionEndOffset = offset + collectedByteCount;
     }
 
+    final void skipInvalidElement() {
+        results.addInvalidElement();
+        skipDamage();
+    }
+
     final void startSearch() {
         header.clear();
         isSearching = true;

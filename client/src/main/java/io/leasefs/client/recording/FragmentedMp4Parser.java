@@ -23,6 +23,9 @@ final class FragmentedMp4Parser extends ElementParser {
      */
     private static final int MAX_INTERLEAVED_FRAGMENT_COUNT = 16;
 
+    /** Players reject a file that ends before its first video frame, so the first boundary waits for it this long. */
+    private static final int MAX_FRAGMENT_COUNT_BEFORE_VIDEO = 8;
+
     private Mp4Movie movie = Mp4Movie.UNKNOWN;
     private ByteString fileType = ByteString.EMPTY;
     private String boxType = "";
@@ -35,6 +38,7 @@ final class FragmentedMp4Parser extends ElementParser {
     private long dataEndOffset;
 
     private int incompleteFragmentCount;
+    private int awaitedFragmentCount;
     private boolean hasMovie;
     private boolean isFragmented;
     private boolean isMediaDataExpected;
@@ -95,8 +99,11 @@ final class FragmentedMp4Parser extends ElementParser {
                 || boxBytes > MAX_UNCONFIRMED_BYTES + confirmedOffset - boxOffset
                 || boxType.chars().anyMatch(character -> character < ' ')
                 || (isMediaData && !isFragmented)) {
-            skipDamage();
+            skipInvalidElement();
             return;
+        }
+        if (isMediaData || boxType.equals("moof")) {
+            results.addMediaElement(boxOffset, Integer.BYTES);
         }
         long bodyBytes = boxBytes - box.getHeaderBytes();
         readBody(bodyBytes, PARSED_TYPES.contains(boxType) && bodyBytes <= results.getMaxHeaderBytes() ? bodyBytes : 0);
@@ -165,6 +172,7 @@ final class FragmentedMp4Parser extends ElementParser {
         } catch (IndexOutOfBoundsException error) {
             movie = Mp4Movie.UNKNOWN;
         }
+        awaitedFragmentCount = movie.videoTrackId() == 0 ? 0 : MAX_FRAGMENT_COUNT_BEFORE_VIDEO;
     }
 
     private void parseFragment(Mp4Box box) {
@@ -175,6 +183,7 @@ final class FragmentedMp4Parser extends ElementParser {
         if (incompleteFragmentCount >= MAX_INTERLEAVED_FRAGMENT_COUNT) {
             dataEndOffset = 0;
         }
+        awaitedFragmentCount = results.getBoundary() > movieEndOffset ? 0 : Math.max(0, awaitedFragmentCount - 1);
         Mp4Fragment fragment;
         try {
             fragment = new Mp4Fragment(
@@ -182,6 +191,9 @@ final class FragmentedMp4Parser extends ElementParser {
         } catch (BufferUnderflowException error) {
             // The next mdat box ends a fragment whose samples are unknown.
             return;
+        }
+        if (fragment.hasVideoSample()) {
+            awaitedFragmentCount = 0;
         }
         if (fragment.isRewritten()) {
             results.replaceBytes(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody()));
@@ -230,7 +242,9 @@ final class FragmentedMp4Parser extends ElementParser {
     private void endFragmentIfComplete() {
         if (getOffset() >= dataEndOffset) {
             isMediaDataExpected = false;
-            results.addBoundary(getOffset());
+            if (!hasFragment || awaitedFragmentCount == 0) {
+                results.addBoundary(getOffset());
+            }
         }
     }
 }

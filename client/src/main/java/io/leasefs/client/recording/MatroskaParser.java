@@ -105,7 +105,7 @@ final class MatroskaParser extends ElementParser {
     void parseHeader(ByteBuffer header) {
         int idBytes = getVarintBytes(header, 0);
         if (idBytes > Integer.BYTES || (header.limit() > idBytes && header.get(idBytes) == 0)) {
-            skipDamage();
+            skipInvalidElement();
             return;
         }
         if (header.limit() <= idBytes || header.limit() < idBytes + getVarintBytes(header, idBytes)) {
@@ -138,9 +138,13 @@ final class MatroskaParser extends ElementParser {
                 || (clusterEndOffset > 0 && getOffset() + bodyBytes > clusterEndOffset)
                 || (groupEndOffset > 0 && getOffset() + bodyBytes > groupEndOffset)
                 || elementOffset - results.getBoundary() > 2 * MAX_UNCONFIRMED_BYTES) {
-            skipDamage();
+            skipInvalidElement();
+            return;
         } else {
             readBody(bodyBytes, Math.min(bodyBytes, getCollectedByteCount()));
+        }
+        if (elementId == CLUSTER || elementId == SIMPLE_BLOCK || elementId == BLOCK) {
+            results.addMediaElement(elementOffset, idBytes);
         }
     }
 

@@ -76,6 +76,10 @@ final class Mp4Fragment {
         return dataEnd;
     }
 
+    boolean hasVideoSample() {
+        return hasVideoSample;
+    }
+
     boolean startsWithKeyFrame() {
         return startsWithKeyFrame;
     }

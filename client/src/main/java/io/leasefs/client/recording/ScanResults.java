@@ -115,6 +115,18 @@ final class ScanResults {
         }
     }
 
+    void addMediaElement(long offset, int idBytes) {
+        if (listener != null) {
+            listener.addMediaElement(offset, idBytes);
+        }
+    }
+
+    void addInvalidElement() {
+        if (listener != null) {
+            listener.addInvalidElement();
+        }
+    }
+
     void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
             listener.addEntryPoint(entryPoint);

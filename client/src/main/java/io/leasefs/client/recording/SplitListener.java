@@ -14,4 +14,14 @@ public interface SplitListener {
 
     /** Like {@link #replaceBytes}, for bytes that are wrong only in a file that lacks the start of the stream. */
     default void replaceBytesAfterSplit(long offset, ByteString replacement) {}
+
+    /**
+     * Reports the header of a fragment, cluster or block of MP4 or Matroska.
+     *
+     * @param idBytes the length of the box type or element id, which determines how often other data matches it
+     */
+    default void addMediaElement(long offset, int idBytes) {}
+
+    /** Reports an invalid header of MP4 or Matroska, after which the parser searches for a fragment or cluster. */
+    default void addInvalidElement() {}
 }

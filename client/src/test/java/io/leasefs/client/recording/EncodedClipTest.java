@@ -90,6 +90,20 @@ class EncodedClipTest {
     }
 
     @Test
+    void endsNoFileBeforeFirstVideoFragment() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                3, " -map 0:a -map 0:v" + H264_AND_AAC + " -f mp4 -movflags frag_keyframe+delay_moov+separate_moof");
+        stream.scanInPieces(clip, 11);
+
+        assertThat(stream.boundaries).contains((long) Clips.findFragment(clip, 2), (long) Clips.findFragment(clip, 3));
+        assertThat(stream.boundaries).doesNotContain((long) Clips.findFragment(clip, 1));
+        assertThat(stream.splitAtEntryPoints()).hasSize(3);
+        for (byte[] file : stream.splitAtEntryPoints()) {
+            assertThat(decodeFrames(file)).isNotEmpty();
+        }
+    }
+
+    @Test
     void findsFramesInPacketsWithParity() throws Exception {
         byte[] plainClip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
         var clip = new ByteArrayOutputStream();
