@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,9 +42,19 @@ public final class DurableFiles {
 
     /** Deletes a file or a directory tree, if it exists. */
     public static void deletePath(Path path) throws IOException {
-        if (Files.exists(path)) {
+        if (checkExistence(path)) {
             MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             syncParent(path);
+        }
+    }
+
+    /** Unlike {@link Files#exists}, it throws if the file system gives no answer. */
+    static boolean checkExistence(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
         }
     }
 
@@ -79,12 +91,12 @@ public final class DurableFiles {
     static byte[] readChecksummedFile(Path file) throws IOException {
         long sizeBytes = Files.size(file);
         if (sizeBytes <= Integer.BYTES || sizeBytes > MAX_CHECKSUMMED_FILE_BYTES) {
-            throw new IOException("%s has an invalid size of %d bytes".formatted(file, sizeBytes));
+            throw new DamagedStateException("%s has an invalid size of %d bytes".formatted(file, sizeBytes));
         }
         byte[] content = Files.readAllBytes(file);
         ByteBuffer buffer = ByteBuffer.wrap(content);
         if (buffer.getInt() != Crc32c.computeChecksum(buffer)) {
-            throw new IOException("%s fails its checksum".formatted(file));
+            throw new DamagedStateException("%s fails its checksum".formatted(file));
         }
         return Arrays.copyOfRange(content, Integer.BYTES, content.length);
     }

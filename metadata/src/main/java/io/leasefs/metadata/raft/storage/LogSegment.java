@@ -60,8 +60,7 @@ final class LogSegment implements Closeable {
     static LogSegment openSegment(Path file) throws IOException {
         Matcher matcher = NAME_PATTERN.matcher(file.getFileName().toString());
         if (!matcher.matches()) {
-            throw new UnusableDirectoryException(
-                    "%s is not a log segment. Move it out of that directory.".formatted(file));
+            throw new IOException("%s is not a log segment. Move it out of that directory.".formatted(file));
         }
         return new LogSegment(file, Long.parseLong(matcher.group(1)));
     }
@@ -98,7 +97,7 @@ final class LogSegment implements Closeable {
             // A killed process may have left these entries in the page cache only.
             device.syncLogSegment(writeChannel);
         } catch (IOException e) {
-            throw new UnusableDirectoryException("cannot write %s: %s".formatted(file, e.getMessage()), e);
+            throw new IOException("cannot write %s: %s".formatted(file, e.getMessage()), e);
         }
     }
 
@@ -202,7 +201,7 @@ final class LogSegment implements Closeable {
         try {
             entry = V2Decoder.INSTANCE.decode(payload);
         } catch (RuntimeException e) {
-            throw new IOException("%s has an invalid entry at log index %d".formatted(file, index), e);
+            throw new DamagedStateException("%s has an invalid entry at log index %d".formatted(file, index), e);
         }
         if (entry == null
                 || entry.getId().getIndex() != index
@@ -213,6 +212,6 @@ final class LogSegment implements Closeable {
     }
 
     private IOException createDamageException(long index) {
-        return new IOException("%s has a damaged record at log index %d".formatted(file, index));
+        return new DamagedStateException("%s has a damaged record at log index %d".formatted(file, index));
     }
 }

@@ -62,7 +62,8 @@ public final class SegmentLog implements LogStorage {
             LogSegment segment = LogSegment.openSegment(file);
             segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
             if (previous != null && previous.getNextIndex() != segment.getFirstIndex()) {
-                throw new IOException("%s does not continue at log index %d".formatted(file, previous.getNextIndex()));
+                throw new DamagedStateException(
+                        "%s does not continue at log index %d".formatted(file, previous.getNextIndex()));
             }
             segment.loadEntries(file.equals(files.getLast()), device, this::collectConfiguration);
             if (segment.getSizeBytes() == 0 && file.equals(files.getLast())) {

@@ -18,11 +18,11 @@ import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.apache.commons.io.input.TaggedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A member's verified term, log and image, as the services that JRaft runs on.
  *
- * <p>State that fails verification is moved aside and replaced by an empty one. A marker file makes an empty state
- * count as incomplete, across restarts, until the member has caught up with its vote gate.
+ * <p>State that fails verification is moved aside and replaced by an empty one, and state that cannot be read is kept. A
+ * marker file makes an empty state count as incomplete, across restarts, until the member has caught up with its vote gate.
  */
 public final class StoredState implements JRaftServiceFactory {
     private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
@@ -50,16 +50,18 @@ public final class StoredState implements JRaftServiceFactory {
     private final ImageStore imageStore;
     private final SegmentLog log;
     private final Optional<Path> latestSnapshot;
+    private final boolean hasDamagedCopy;
     private @Nullable Runnable initialImageInstaller;
     private volatile boolean isIncomplete;
     private volatile boolean hasLostEntries;
 
     private StoredState(Path directory, MemberContext context, LogStateMachine stateMachine) throws IOException {
         this.directory = directory;
-        isIncomplete = Files.exists(directory.resolve(MARKER_FILE));
-        hasLostEntries = Files.exists(directory.resolve(LOSS_FILE));
-        if (Files.exists(directory.resolve(DIVERGENCE_FILE))) {
-            throw new IOException("it holds applied entries that the leader lacks");
+        hasDamagedCopy = DurableFiles.checkExistence(directory.resolveSibling(DAMAGED_DIRECTORY));
+        isIncomplete = DurableFiles.checkExistence(directory.resolve(MARKER_FILE));
+        hasLostEntries = DurableFiles.checkExistence(directory.resolve(LOSS_FILE));
+        if (DurableFiles.checkExistence(directory.resolve(DIVERGENCE_FILE))) {
+            throw new DamagedStateException("it holds applied entries that the leader lacks");
         }
         termFile = new TermFile(directory.resolve(TERM_FILE), context.device(), context.onFatalError());
         imageStore = new ImageStore(
@@ -70,11 +72,9 @@ public final class StoredState implements JRaftServiceFactory {
             Path snapshot = latestSnapshot.get();
             imageIndex = imageStore.loadPosition(snapshot).getLastIncludedIndex();
             if (imageIndex != ImageStore.parseSnapshotIndex(snapshot)) {
-                throw new IOException("%s holds the image of log index %d".formatted(snapshot, imageIndex));
+                throw new DamagedStateException("%s holds the image of log index %d".formatted(snapshot, imageIndex));
             }
-            try (InputStream input = ImageStore.openImage(snapshot)) {
-                initialImageInstaller = stateMachine.readImage(input);
-            }
+            initialImageInstaller = readImage(snapshot, stateMachine);
         }
         log = new SegmentLog(
                 directory.resolve(LOG_DIRECTORY),
@@ -84,15 +84,28 @@ public final class StoredState implements JRaftServiceFactory {
         long firstIndex = log.getFirstLogIndex();
         if (firstIndex > imageIndex + 1) {
             log.shutdown();
-            throw new IOException(
+            throw new DamagedStateException(
                     "the log starts at index %d, but the image ends at index %d".formatted(firstIndex, imageIndex));
+        }
+    }
+
+    private static Runnable readImage(Path snapshot, LogStateMachine stateMachine) throws IOException {
+        try (var input = new TaggedInputStream(ImageStore.openImage(snapshot))) {
+            try {
+                return stateMachine.readImage(input);
+            } catch (UnsupportedFormatException e) {
+                throw e;
+            } catch (IOException e) {
+                input.throwIfCauseOf(e);
+                throw new DamagedStateException("%s is invalid: %s".formatted(snapshot, e.getMessage()), e);
+            }
         }
     }
 
     /** Opens the state in the member's data directory. Only a member without peers refuses damaged state. */
     public static StoredState openState(MemberContext context, LogStateMachine stateMachine) throws IOException {
         Path directory = context.dataDirectory().resolve(STATE_DIRECTORY);
-        if (!Files.exists(directory)) {
+        if (!DurableFiles.checkExistence(directory)) {
             createEmptyState(directory);
         }
         StoredState state;
@@ -101,10 +114,7 @@ public final class StoredState implements JRaftServiceFactory {
         } catch (UnsupportedFormatException e) {
             throw new IOException(
                     "cannot load %s: %s. Run the release that wrote it.".formatted(directory, e.getMessage()), e);
-        } catch (UnusableDirectoryException | AccessDeniedException e) {
-            // Such a cause may affect every member, so the state stays in place.
-            throw e;
-        } catch (IOException e) {
+        } catch (DamagedStateException | NoSuchFileException e) {
             if (context.getPeerAddresses().isEmpty()) {
                 throw new IOException(
                         "%s is damaged, and there is no other member to refill it: %s".formatted(directory, e), e);
@@ -113,6 +123,9 @@ public final class StoredState implements JRaftServiceFactory {
             quarantineState(directory);
             createEmptyState(directory);
             state = new StoredState(directory, context, stateMachine);
+        } catch (IOException e) {
+            // Such a cause may be temporary and affect every member, so the state stays in place.
+            throw new IOException("cannot load %s, which is kept: %s".formatted(directory, e), e);
         }
         if (state.latestSnapshot.isPresent()) {
             Path snapshot = state.latestSnapshot.get();
@@ -127,7 +140,8 @@ public final class StoredState implements JRaftServiceFactory {
     /** Keeps one damaged copy. A partial refill never replaces the complete copy that preceded it. */
     private static void quarantineState(Path directory) throws IOException {
         Path damagedDirectory = directory.resolveSibling(DAMAGED_DIRECTORY);
-        if (Files.exists(directory.resolve(MARKER_FILE)) && Files.exists(damagedDirectory)) {
+        if (DurableFiles.checkExistence(directory.resolve(MARKER_FILE))
+                && DurableFiles.checkExistence(damagedDirectory)) {
             DurableFiles.deletePath(getTemporaryDirectory(directory));
             DurableFiles.renamePath(directory, getTemporaryDirectory(directory));
         } else {
@@ -150,7 +164,7 @@ public final class StoredState implements JRaftServiceFactory {
     public static void createStateFromImage(Path dataDirectory, SnapshotMeta position, FrozenImage image)
             throws IOException {
         Path directory = dataDirectory.resolve(STATE_DIRECTORY);
-        if (Files.exists(directory)) {
+        if (DurableFiles.checkExistence(directory)) {
             throw new IOException("data directory %s already holds metadata".formatted(dataDirectory));
         }
         Path importDirectory = dataDirectory.resolve(IMPORT_DIRECTORY);
@@ -171,7 +185,7 @@ public final class StoredState implements JRaftServiceFactory {
         if (!isIncomplete) {
             return Condition.UNVERIFIED;
         }
-        boolean isBlank = termFile.getTerm() == 0 && !Files.exists(directory.resolveSibling(DAMAGED_DIRECTORY));
+        boolean isBlank = termFile.getTerm() == 0 && !hasDamagedCopy;
         return isBlank ? Condition.BLANK : Condition.INCOMPLETE;
     }
 

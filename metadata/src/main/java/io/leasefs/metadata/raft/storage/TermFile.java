@@ -32,7 +32,7 @@ public final class TermFile implements RaftMetaStorage {
         String candidate = input.readUTF();
         var peer = new PeerId();
         if (term < 0 || !(candidate.isEmpty() || peer.parse(candidate))) {
-            throw new IOException("%s has an invalid term or vote".formatted(file));
+            throw new DamagedStateException("%s has an invalid term or vote".formatted(file));
         }
         votedFor = peer;
     }

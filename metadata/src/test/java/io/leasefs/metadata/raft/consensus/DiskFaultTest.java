@@ -264,6 +264,45 @@ class DiskFaultTest {
         }
     }
 
+    /** A directory in the place of a file fails each read, and a link to itself fails each {@code stat}. */
+    @Test
+    void failedReadStopsTheStartAndIsNoDamage() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.FREQUENT_IMAGES)) {
+            TestMember member = group.members.getFirst();
+            group.commitEntriesUntil("an image exists", () -> member.findImage().isPresent());
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            Path image = member.findImage().orElseThrow();
+            for (Path file : List.of(
+                    member.directory.resolve("raft/term"),
+                    member.listFiles("raft/log").getFirst(),
+                    image,
+                    image.resolveSibling("position"))) {
+                Path savedFile = Files.move(file, directory.resolve("saved"));
+                Files.createDirectory(file);
+                // An empty directory has size 0 on some file systems.
+                Files.createFile(file.resolve("content"));
+                assertStartFailsAndKeepsState(member);
+                FileUtils.deleteDirectory(file.toFile());
+                Files.move(savedFile, file);
+            }
+            Path marker = member.directory.resolve("raft/incomplete");
+            Files.deleteIfExists(marker);
+            Files.createSymbolicLink(marker, marker);
+            assertStartFailsAndKeepsState(member);
+            Files.delete(marker);
+
+            TestGroup.startMembers(group.members);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    private static void assertStartFailsAndKeepsState(TestMember member) {
+        assertThatThrownBy(member::start).hasMessageContaining("which is kept");
+        assertThat(member.directory.resolve("damaged")).doesNotExist();
+        member.stop();
+    }
+
     /** A full copy-on-write file system refuses even the overwrite of the last append. */
     @Test
     void failedWriteStopsTheStartAndIsNoDamage() throws IOException {
