@@ -12,7 +12,6 @@ entry is evidence by itself, and is kept as unknown.
 
 **Cost.** One edit and one field in log entry 5 and image 6. While the log has an earlier format, the finding is not logged.
 
-**Limit.** The loss stays hidden if the leader changes before any chunk server connects, and every lost id has been issued again to a file, or to something
-that is deleted by then.
+**Limit.** See [early-failover-hid-metadata-loss.md](early-failover-hid-metadata-loss.md).
 
 **Tests.** `MetadataLossTest.nextLeaderKeepsRefusingService` and `detectsAndKeepsReplicaWhoseFileIdWasReissuedToADirectory`.

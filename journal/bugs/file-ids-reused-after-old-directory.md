@@ -12,7 +12,6 @@ issued is evidence too. A deposed leader sees the same evidence, so it is logged
 
 **Cost.** One field in the greeting. A cluster that already holds such replicas raises `metadata_loss` after the upgrade.
 
-**Limit.** The loss stays hidden if the old log issues all lost ids and epochs again, and the leader then changes, all before any chunk server connects.
-Closing that needs either a refusal of all edits without a chunk server, or a logged mark per term.
+**Limit.** A change of the leader still hid the loss; see [early-failover-hid-metadata-loss.md](early-failover-hid-metadata-loss.md).
 
 **Test.** `MetadataLossTest.detectsLossThatTheCurrentLogPositionDoesNotShow` and `deposedLeaderReportsNoLoss`.

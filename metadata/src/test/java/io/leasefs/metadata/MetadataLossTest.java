@@ -19,6 +19,7 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -31,6 +32,7 @@ import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedProcess;
@@ -62,6 +64,9 @@ class MetadataLossTest {
     private long leaseClockNanos;
     private long sealedDigest = LOST_CHUNK.computeDigest();
     private boolean isConnectionClosed;
+    private long term = 1;
+    private long storageId = 1;
+    private boolean hasReplica = true;
     private boolean hasQuorum = true;
     private boolean isReportWithheld;
     private ChunkId lostChunk = LOST_CHUNK;
@@ -81,17 +86,18 @@ class MetadataLossTest {
     }
 
     private void connectChunkServer(long maxFileId) {
-        SimulatedProcess process = network.addHost("chunk").startProcess();
+        SimulatedProcess process = network.addHost("chunk" + storageId).startProcess();
         chunkServerLoop = process.createLoop();
         chunkServerLoop.execute(() -> {
             connection = process.connect(
                     Protocols.REPORT, leaderProcess.getHost().getAddress(), chunkServerLoop, new ScriptedServer());
             sendMessage(ReportMessage.newBuilder()
                     .setHello(ServerHello.newBuilder()
-                            .setName("chunk")
+                            .setName("chunk" + storageId)
                             .setMaxFileId(maxFileId)
-                            .setEndpoint(
-                                    ServerEndpoint.newBuilder().setStorageId(1).setAddress("chunk:7000"))));
+                            .setEndpoint(ServerEndpoint.newBuilder()
+                                    .setStorageId(storageId)
+                                    .setAddress("chunk:7000"))));
         });
         runTicks();
     }
@@ -158,7 +164,7 @@ class MetadataLossTest {
     @Test
     void nextLeaderKeepsRefusingService() {
         seenPosition = LogPosition.newBuilder().setIndex(10).build();
-        makeDirectories(20);
+        createDirectories(20, false);
         isReportWithheld = true;
         sealedDigest = 0;
         connectChunkServer(0);
@@ -175,7 +181,7 @@ class MetadataLossTest {
     @Test
     void detectsAndKeepsReplicaWhoseFileIdWasReissuedToADirectory() {
         seenPosition = LogPosition.getDefaultInstance();
-        makeDirectories(20);
+        createDirectories(20, false);
         loop.execute(() -> storage.onLeaderStart(new SingleMemberContext()));
         lostChunk = new ChunkId(7, 0);
         sealedDigest = lostChunk.computeDigest();
@@ -188,26 +194,6 @@ class MetadataLossTest {
         assertThat(commands).allMatch(command -> command.getDeletesCount() == 0);
     }
 
-    private void makeDirectories(int directoryCount) {
-        var context = new SingleMemberContext();
-        context.proposeEdit(
-                Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()).build(), session -> {
-                    for (int index = 1; index <= directoryCount; index++) {
-                        context.proposeEdit(
-                                Edit.newBuilder()
-                                        .setClientEdit(EditRequest.newBuilder()
-                                                .setSessionId(
-                                                        session.getSession().getSessionId())
-                                                .setRequestId(index)
-                                                .setMakeDirectory(MakeDirectory.newBuilder()
-                                                        .setPath("/" + index)))
-                                        .build(),
-                                response -> assertThat(response.hasFailure()).isFalse());
-                    }
-                });
-        scheduler.runFor(Duration.ofMillis(100));
-    }
-
     @Test
     void deposedLeaderReportsNoLoss() {
         hasQuorum = false;
@@ -216,6 +202,113 @@ class MetadataLossTest {
 
         assertThat(storage.findServiceRefusal().getCode()).isEqualTo(ErrorCode.NOT_LEADER);
         assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).doesNotContain("metadata_loss");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void keepsReplicaWithReissuedIdAcrossFailoverAndAcceptedLoss(boolean failsOverBeforeContact, boolean isIdDeleted) {
+        seenPosition = LogPosition.getDefaultInstance();
+        createDirectories(20, isIdDeleted);
+        if (failsOverBeforeContact) {
+            startNextTerm();
+        }
+        connectChunkServer(LOST_CHUNK.fileId());
+        startNextTerm();
+        runTicks();
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        acceptMetadataLoss();
+        startNextTerm();
+        runTicks();
+
+        assertThat(storage.findServiceRefusal()).isNull();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(commands).allMatch(command -> command.getDeletesCount() == 0);
+    }
+
+    @Test
+    void intactLogEndsItsCheckBeforeChunkServerGetsPosition() {
+        seenPosition = LogPosition.getDefaultInstance();
+        hasReplica = false;
+        sealedDigest = 0;
+        createDirectories(20, false);
+        startNextTerm();
+        long checkedIndex = state.getAppliedIndex();
+
+        connectChunkServer(0);
+
+        assertThat(commands)
+                .filteredOn(ReportCommand::hasTerm)
+                .isNotEmpty()
+                .allMatch(command -> command.getPosition().getIndex() > checkedIndex);
+        seenPosition = state.getAppliedPosition();
+        runTicks();
+        startNextTerm();
+        runTicks();
+        assertThat(storage.findServiceRefusal()).isNull();
+    }
+
+    @Test
+    void detectsReplicaWithTheIdOfADirectory() {
+        hideLossByServerWithoutReplicas(false);
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a chunk server without evidence ends the check for lost edits, and a failover then hides the loss")
+    void detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer() {
+        hideLossByServerWithoutReplicas(true);
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+    }
+
+    /** The lost replica's server first connects after another server has ended the check, and after a failover. */
+    private void hideLossByServerWithoutReplicas(boolean isIdDeleted) {
+        seenPosition = LogPosition.getDefaultInstance();
+        createDirectories(20, isIdDeleted);
+        hasReplica = false;
+        sealedDigest = 0;
+        connectChunkServer(0);
+        startNextTerm();
+        hasReplica = true;
+        sealedDigest = LOST_CHUNK.computeDigest();
+        storageId++;
+        connectChunkServer(LOST_CHUNK.fileId());
+    }
+
+    private void createDirectories(int count, boolean deletesEach) {
+        long sessionId = commitEdit(Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()))
+                .getSession()
+                .getSessionId();
+        for (int index = 1; index <= count; index++) {
+            EditRequest.Builder request = EditRequest.newBuilder().setSessionId(sessionId);
+            commitEdit(Edit.newBuilder()
+                    .setClientEdit(request.setRequestId(2L * index - 1)
+                            .setMakeDirectory(MakeDirectory.newBuilder().setPath("/" + index))));
+            if (deletesEach) {
+                commitEdit(Edit.newBuilder()
+                        .setClientEdit(request.setRequestId(2L * index)
+                                .setDelete(
+                                        Delete.newBuilder().setPath("/" + index).setPermanent(true))));
+                commitEdit(Edit.newBuilder().setReclaimInodeCount(1));
+            }
+        }
+    }
+
+    private MetadataResponse commitEdit(Edit.Builder edit) {
+        var responses = new ArrayList<MetadataResponse>();
+        new SingleMemberContext().proposeEdit(edit.build(), responses::add);
+        scheduler.runFor(Duration.ofMillis(10));
+        assertThat(responses.getFirst().hasFailure()).isFalse();
+        return responses.getFirst();
+    }
+
+    private void startNextTerm() {
+        term++;
+        loop.execute(() -> storage.onLeaderStart(new SingleMemberContext()));
+        scheduler.runFor(Duration.ofMillis(100));
     }
 
     private void acceptMetadataLoss() {
@@ -258,7 +351,9 @@ class MetadataLossTest {
             }
             if (command.getPullSliceCount() > 0 && !isReportWithheld) {
                 var slice = new SliceWriter();
-                slice.addReplica(lostChunk.fileId(), lostChunk.chunkIndex(), 1);
+                if (hasReplica) {
+                    slice.addReplica(lostChunk.fileId(), lostChunk.chunkIndex(), 1);
+                }
                 sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(true)));
             }
         }
@@ -273,7 +368,7 @@ class MetadataLossTest {
     private final class SingleMemberContext implements LeaderContext {
         @Override
         public long getTerm() {
-            return 1;
+            return term;
         }
 
         @Override

@@ -17,12 +17,14 @@ public final class IdAllocator {
     private long nextInodeId;
     private long nextSessionId;
     private final LongArrayList earlierInodeIdLimits;
+    private final LongArrayList reissuedInodeIdRanges;
 
     IdAllocator(IdCounters counters) {
         generation = counters.getGeneration();
         nextInodeId = counters.getNextInodeId();
         nextSessionId = counters.getNextSessionId();
         earlierInodeIdLimits = new LongArrayList(counters.getEarlierInodeIdLimitsList());
+        reissuedInodeIdRanges = new LongArrayList(counters.getReissuedInodeIdRangesList());
     }
 
     public int getGeneration() {
@@ -51,6 +53,23 @@ public final class IdAllocator {
             }
         }
         return false;
+    }
+
+    /** Returns whether a lost part of the log may have issued {@code inodeId} before this log did. */
+    boolean isInodeIdReissued(long inodeId) {
+        for (int index = 0; index + 1 < reissuedInodeIdRanges.size(); index += 2) {
+            if (inodeId >= reissuedInodeIdRanges.getLong(index) && inodeId < reissuedInodeIdRanges.getLong(index + 1)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addReissuedInodeIds(long firstId, long idLimit) {
+        if (firstId < idLimit) {
+            reissuedInodeIdRanges.add(firstId);
+            reissuedInodeIdRanges.add(idLimit);
+        }
     }
 
     /** Returns the generation in which a lease epoch, and so a chunk version, was issued. */
@@ -92,6 +111,7 @@ public final class IdAllocator {
                 .setNextInodeId(nextInodeId)
                 .setNextSessionId(nextSessionId)
                 .addAllEarlierInodeIdLimits(earlierInodeIdLimits)
+                .addAllReissuedInodeIdRanges(reissuedInodeIdRanges)
                 .build();
     }
 }

@@ -8,6 +8,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.IdCounters;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -221,6 +222,15 @@ public final class MetadataState {
         return idAllocator;
     }
 
+    /** Returns whether a replica with {@code fileId} can only belong to a file that this log has created and deleted. */
+    public boolean isFileDeleted(long fileId) {
+        return namespace.findInode(fileId) == null
+                && idAllocator.isInodeIdIssued(fileId)
+                && !idAllocator.isInodeIdReissued(fileId)
+                && !(maintenance.hasLossCheck()
+                        && fileId >= maintenance.getLossCheck().getStartInodeId());
+    }
+
     /**
      * Applies a committed entry and returns one response per edit.
      *
@@ -320,6 +330,7 @@ public final class MetadataState {
                 maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
             case RESUME_TOKENS ->
                 maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
+            case SET_LOSS_CHECK -> setLossCheck(edit.getSetLossCheck());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
@@ -429,9 +440,21 @@ public final class MetadataState {
         }
     }
 
+    private void setLossCheck(LossCheck check) {
+        if (check.getGeneration() == idAllocator.getGeneration()) {
+            Maintenance.Builder builder = maintenance.toBuilder();
+            maintenance =
+                    (check.getStartInodeId() == 0 ? builder.clearLossCheck() : builder.setLossCheck(check)).build();
+        }
+    }
+
     private void raiseGeneration(int generation, long timeMillis) {
+        long inodeIdLimit = idAllocator.getNextInodeId();
         if (!idAllocator.raiseGeneration(generation)) {
             return;
+        }
+        if (maintenance.hasLossCheck()) {
+            idAllocator.addReissuedInodeIds(maintenance.getLossCheck().getStartInodeId(), inodeIdLimit);
         }
         maintenance = createMaintenanceAfterLoss().build();
         for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {

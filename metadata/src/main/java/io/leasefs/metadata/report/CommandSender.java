@@ -22,6 +22,7 @@ public final class CommandSender {
     private final Map<ReportStream, ReportCommand.Builder> pendingCommands = new LinkedHashMap<>();
     private final SequencedSet<ReportStream> urgentStreams = new LinkedHashSet<>();
     private boolean isClosed;
+    private boolean isSuspended;
 
     public CommandSender(EventLoop loop, MetadataState state, LeaderTerm term) {
         this.loop = loop;
@@ -65,7 +66,7 @@ public final class CommandSender {
      * thousands of servers then costs the loop no further messages.
      */
     public boolean addDeferredCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
-        if (isClosed || !stream.isWritable()) {
+        if (isClosed || isSuspended || !stream.isWritable()) {
             return false;
         }
         ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder());
@@ -74,6 +75,15 @@ public final class CommandSender {
             flushCommands(stream);
         }
         return true;
+    }
+
+    /** While it is suspended, the sender refuses commands as if every stream were congested. */
+    public void setSuspended(boolean isSuspended) {
+        this.isSuspended = isSuspended;
+    }
+
+    public boolean isSuspended() {
+        return isSuspended;
     }
 
     /** Drops the unsent commands and refuses all later ones. */

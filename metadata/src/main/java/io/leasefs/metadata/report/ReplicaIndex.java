@@ -114,8 +114,7 @@ public final class ReplicaIndex {
 
     /** Returns false for the id of a directory or a trash entry, which only a lost part of the log can have given to a file. */
     public boolean isFileDeleted(long fileId) {
-        return state.getNamespace().findInode(fileId) == null
-                && state.getIdAllocator().isInodeIdIssued(fileId);
+        return state.isFileDeleted(fileId);
     }
 
     /** Returns whether the limit of the tracked replicas leaves room for all that the running slices can add early. */

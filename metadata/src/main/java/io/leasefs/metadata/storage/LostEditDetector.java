@@ -2,9 +2,13 @@ package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.wire.LossCheck;
+import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.wire.LogPosition;
@@ -16,22 +20,73 @@ import java.util.function.ObjIntConsumer;
 /**
  * Finds evidence of lost edits that stays valid after the log has grown past them again.
  *
- * <p>Invariant: a chunk server that this leader has never heard from has its log position and its replicas from earlier
- * terms, all of whose committed edits were applied when this term began.
+ * <p>Invariant: a chunk server that this leader has never heard from has its log position and its replicas from before
+ * the start of the check. That is the start of this term, unless the state has a {@link LossCheck}. A leader logs one if it
+ * applies edits before any chunk server has connected, and removes it before a chunk server gets a command or a chunk.
  */
 final class LostEditDetector {
     private final LeaderScope scope;
     private final ObjIntConsumer<String> evidenceListener;
+    private final LossCheck check;
     private final LogPosition startPosition;
-    private final long startInodeIdLimit;
     private final LongSet contactedStorageIds = new LongOpenHashSet();
+    private boolean isEditInFlight;
 
     /** @param evidenceListener gets a description, and the generation that the evidence shows */
     LostEditDetector(LeaderScope scope, ObjIntConsumer<String> evidenceListener) {
         this.scope = scope;
         this.evidenceListener = evidenceListener;
-        startPosition = scope.state().getAppliedPosition();
-        startInodeIdLimit = scope.state().getIdAllocator().getNextInodeId();
+        Maintenance maintenance = scope.state().getMaintenance();
+        check = maintenance.hasLossCheck()
+                ? maintenance.getLossCheck()
+                : LossCheck.newBuilder()
+                        .setGeneration(scope.term().getGeneration())
+                        .setStartIndex(scope.state().getAppliedIndex())
+                        .setStartInodeId(scope.state().getIdAllocator().getNextInodeId())
+                        .build();
+        startPosition = LogPosition.newBuilder()
+                .setGeneration(check.getGeneration())
+                .setIndex(check.getStartIndex())
+                .build();
+        scope.commands().setSuspended(maintenance.hasLossCheck());
+    }
+
+    /** Keeps the start of the check for later leaders, if the log grows while no chunk server could reveal a loss. */
+    void onEntryApplied() {
+        if (contactedStorageIds.isEmpty()
+                && !scope.state().getMaintenance().hasLossCheck()
+                && scope.state().getLogFormatVersion() >= LogFormat.VERSION_5) {
+            scope.commands().setSuspended(true);
+            proposeCheck(check, () -> {});
+        }
+    }
+
+    /** Returns whether chunk servers have connected, but get no command and no chunk until the logged check is removed. */
+    boolean isCheckEnding() {
+        return scope.commands().isSuspended() && !contactedStorageIds.isEmpty();
+    }
+
+    /** Must not run after any evidence. */
+    void tryEndCheck(Runnable onEnded) {
+        if (isCheckEnding()) {
+            proposeCheck(
+                    LossCheck.newBuilder().setGeneration(check.getGeneration()).build(), () -> {
+                        scope.commands().setSuspended(false);
+                        onEnded.run();
+                    });
+        }
+    }
+
+    private void proposeCheck(LossCheck newCheck, Runnable onApplied) {
+        if (!isEditInFlight) {
+            isEditInFlight = true;
+            scope.proposeEdit(Edit.newBuilder().setSetLossCheck(newCheck), response -> {
+                isEditInFlight = false;
+                if (!response.hasFailure()) {
+                    onApplied.run();
+                }
+            });
+        }
     }
 
     /** Must run before the stream gets a command, and before its server gets a chunk. */
@@ -43,7 +98,7 @@ final class LostEditDetector {
         LogPosition position = stream.getSeenPosition();
         if (LogOrders.POSITION_ORDER.compare(position, startPosition) > 0) {
             evidenceListener.accept(
-                    "chunk server %s has seen log index %d of generation %d, and this leader began at index %d"
+                    "chunk server %s has seen log index %d of generation %d, and this log was last checked at index %d"
                             .formatted(
                                     hello.getName(),
                                     position.getIndex(),
@@ -51,7 +106,7 @@ final class LostEditDetector {
                                     startPosition.getIndex()),
                     position.getGeneration());
         }
-        if (hello.getMaxFileId() >= startInodeIdLimit) {
+        if (hello.getMaxFileId() >= check.getStartInodeId()) {
             reportFile(stream, hello.getMaxFileId());
         }
     }

@@ -109,6 +109,10 @@ public final class StorageLeader implements ReportListener {
         }
     }
 
+    LostEditDetector getLostEdits() {
+        return lostEdits;
+    }
+
     LeaderContext getContext() {
         return context;
     }
@@ -163,6 +167,8 @@ public final class StorageLeader implements ReportListener {
         hasConfirmation = hasConfirmation
                 || scope.directory().getServers().stream()
                         .anyMatch(server -> server.getStream().hasAcceptedTerm(scope.term()));
+        lostEdits.tryEndCheck(
+                () -> scope.directory().getServers().forEach(server -> announcer.addStream(server.getStream())));
         boolean wasViewComplete = monitor.isViewComplete();
         monitor.checkServers();
         peerLinks.runPeriodicWork();

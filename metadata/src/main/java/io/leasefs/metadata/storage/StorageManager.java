@@ -26,6 +26,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.Pipeline;
@@ -113,6 +114,8 @@ public final class StorageManager {
         if (leader != null && leader.getGeneration() != state.getIdAllocator().getGeneration()) {
             // The chunk servers must accept the new generation as they would a new term.
             onLeaderStart(leader.getContext());
+        } else if (leader != null) {
+            leader.getLostEdits().onEntryApplied();
         }
         receiver.releaseHeldMessages();
     }
@@ -152,6 +155,10 @@ public final class StorageManager {
 
     /** Picks the members of a new chunk. The caller has checked the lease. */
     public Pipeline allocatePipeline(AllocatePipeline request) throws LeaseFsException {
+        if (leader != null && leader.getLostEdits().isCheckEnding()) {
+            throw LeaseFsException.create(
+                    ErrorCode.UNAVAILABLE, "the leader is checking its log against the chunk servers");
+        }
         return allocator.allocatePipeline(request, loop.getWallClockMillis(), loop.getRandom());
     }
 

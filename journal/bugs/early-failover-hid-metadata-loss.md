@@ -1,0 +1,23 @@
+# A failover before the first chunk server connected hid a loss of metadata
+
+**Found by** an independent, model-run test of the operator's tools, by reading the cause of
+[failover-forgot-metadata-loss.md](failover-forgot-metadata-loss.md). A leader on old directories issued the lost ids again while no chunk
+server was connected, and the leader changed. No alert followed. Even after an alert, `accept-metadata-loss` deleted the replicas whose ids
+the old log had issued and deleted again.
+
+**Cause.** The evidence was relative to the start of the current term, and every issued id without an inode counted as a deleted file.
+
+**Fix.** A leader that applies edits before any chunk server has connected logs the start of its term as a `LossCheck`, and later leaders
+compare with that. No chunk server gets a command or a chunk until the check is removed, so it cannot cause a false alert. Raising the
+generation keeps the ids since the check as a range, whose replicas are kept as unknown ones.
+
+**Cost.** One edit and two image fields in log version 5; an earlier version has no check. After edits without any chunk server, writes and
+commands wait for one more edit. If a file in a reissued range is later written and deleted, its replicas stay until
+`delete-unknown-replicas`, which sees them after the leader's next restart.
+
+**Limit.** A chunk server that knows nothing of the lost edits ends the check, so no range is kept. If the leader then changes before any
+other connects, only the ids of directories and the ids beyond the log reveal the loss. A check per chunk server would close that, but would
+delay commands and writes after every failover with an absent server.
+
+**Tests.** `MetadataLossTest.keepsReplicaWithReissuedIdAcrossFailoverAndAcceptedLoss`, `intactLogEndsItsCheckBeforeChunkServerGetsPosition`, and
+for the limit `detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer`.
