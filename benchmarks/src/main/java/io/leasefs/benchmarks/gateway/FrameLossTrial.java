@@ -36,8 +36,9 @@ public final class FrameLossTrial implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The options of the recipe for hourly files in docs/recipes.md. */
-    private static final String FIFO_OPTIONS = "-map 0 -f fifo -fifo_format segment -attempt_recovery 1"
-            + " -recovery_wait_time 0.1 -queue_size 10000 -format_opts segment_time=3600:segment_atclocktime=1:strftime=1";
+    private static final String FIFO_OPTIONS =
+            "-map 0 -f fifo -fifo_format segment -attempt_recovery 1 -recover_any_error 1"
+                    + " -recovery_wait_time 0.1 -queue_size 10000 -format_opts segment_time=3600:segment_atclocktime=1:strftime=1";
 
     /** The uploading program. */
     public enum Client {
