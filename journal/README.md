@@ -10,6 +10,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [reference-workload](reference-workload.md): why the main job is measured on a cluster with hard disks, and its runs
 - [flush-on-a-network](flush-on-a-network.md): what a flush and a read wait for on separate machines, and the limits of those machines
 - [figures-of-the-first-release](figures-of-the-first-release.md): the figures of 0.1.0, and the definitions of machines Q and L
+- [cost-of-the-fixes](cost-of-the-fixes.md): flush waits before and after the fixes of 0.3.0
 - [baseline](baseline.md): the first commit that ran the main job end to end
 - [measurements](measurements.md): the first comparison with HDFS, run by run
 - [many-machines](many-machines.md): 2,500 chunk servers and 9,000 separate recorders

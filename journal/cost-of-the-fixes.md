@@ -1,0 +1,14 @@
+# What the fixes of 0.3.0 cost a flush
+
+`leasefs bench feeds --feeds 100 --duration 30s` records 102 MB/s on a temporary cluster of three metadata servers and six chunk servers.
+It ran alternately with 0.2.0 and with `afd30115`, on one otherwise idle AMD EPYC virtual machine of 32 cores. The later fixes are not included.
+
+| Run | 0.2.0: p50, p99, max in ms | `afd30115` | Servers' CPU per flush in ms: 0.2.0, `afd30115` |
+|---|---|---|---|
+| 1 | 623, 8,880, 14,746 | 5.5, 34, 67 | 27.2, 20.3 |
+| 2 | 4.5, 52, 136 | 4.4, 32, 54 | 17.0, 17.7 |
+| 3 | 7.7, 75, 185 | 7.4, 84, 251 | 17.6, 16.1 |
+
+The first run of 0.2.0 was also the machine's first, and its cause was not examined. The others differ by less than the runs of one build.
+The comparison includes the other changes since 0.2.0, so it shows no cost of a single fix. The disks were nearly empty, so it also omits
+the [second write](bugs/random-deletions-refused-flushes.md) of a disk that is over 30% live.
