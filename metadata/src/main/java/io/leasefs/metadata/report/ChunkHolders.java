@@ -28,6 +28,16 @@ public final class ChunkHolders {
                 .toList();
     }
 
+    /** Also returns the members whose first report of a new chunk is still in transit. */
+    public static List<ReportStream> listPresumedHolders(ReplicaIndex index, FileInode file, int chunkIndex) {
+        return Stream.concat(
+                        listHolders(index, file, chunkIndex).stream(),
+                        index.pendingReports.getStreams(new ChunkId(file.id(), chunkIndex)).stream()
+                                .filter(holder -> holder.getServer().isMember()))
+                .distinct()
+                .toList();
+    }
+
     /** A replica is not reported while its writer fills it, so until the seal reaches it, its report ends too early. */
     private static boolean holdsSealedChunk(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
         long version = extents.getVersion(chunkIndex);

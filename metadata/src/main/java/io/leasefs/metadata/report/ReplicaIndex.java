@@ -4,6 +4,7 @@ import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -34,6 +35,7 @@ public final class ReplicaIndex {
     private static final int MAX_DELETED_CHUNK_INDEX = 4096;
 
     final LocationTable locations;
+    final PendingReports pendingReports = new PendingReports();
 
     private final MetadataState state;
     private final ServerDirectory directory;
@@ -83,6 +85,21 @@ public final class ReplicaIndex {
     /** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
     public Collection<ChunkId> listChunksWithTrackedData(long fileId) {
         return chunksWithTrackedData.subSet(new ChunkId(fileId, 0), true, new ChunkId(fileId, Integer.MAX_VALUE), true);
+    }
+
+    /** Follows the logging of a chunk, whose replicas the writer has created. */
+    public void openChunk(long fileId, AddChunk chunk) {
+        var chunkId = new ChunkId(fileId, chunk.getChunkIndex());
+        List<TrackedReplica> replicas = trackedReplicas.getOrDefault(chunkId, List.of());
+        for (long storageId : chunk.getMemberStorageIdsList()) {
+            ReportStream stream = directory.findResponsiveStream(storageId);
+            if (stream != null
+                    && replicas.stream()
+                            .noneMatch(replica -> replica.stream() == stream
+                                    && replica.report().getPipelineId() == chunk.getPipelineId())) {
+                pendingReports.expectReport(stream, chunkId, state.getAppliedPosition());
+            }
+        }
     }
 
     /** Follows the seal or the deletion of an open chunk. */
@@ -167,6 +184,7 @@ public final class ReplicaIndex {
      */
     boolean applyReport(ReportStream stream, ReplicaReport report) {
         var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        pendingReports.recordReport(stream, chunkId);
         if (report.hasDuplicates() && !applyDuplicates(stream, chunkId, report)) {
             return false;
         }

@@ -291,6 +291,7 @@ public final class ReportReceiver {
             case CHANGES -> applyReports(stream, message.getChanges().getReplicasList());
             case SLICE -> startSlice(stream, message);
             case HEARTBEAT -> {
+                replicas.pendingReports.recordHeartbeat(stream, message.getSeenPosition());
                 if (stream.isReportComplete && message.getHeartbeat().getSealedDigest() != stream.sealedDigest) {
                     rejectStream(stream, "its sealed_digest differs from the digest of its reported replicas");
                 }
@@ -378,6 +379,7 @@ public final class ReportReceiver {
             streamsAwaitingLog.remove(stream.heldMessages.element().getSeenPosition(), stream);
         }
         directory.closeStream(stream);
+        replicas.pendingReports.removeStream(stream);
         listener.onStreamClosed(stream);
         slicePuller.finishPull(stream);
     }

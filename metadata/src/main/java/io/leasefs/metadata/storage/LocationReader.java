@@ -64,11 +64,11 @@ public final class LocationReader {
                 chunkIndex < file.extents().getCount();
                 chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {
             if (!file.extents().isEmpty(chunkIndex)) {
-                addChunk(health, ChunkHolders.listHolders(replicas, file, chunkIndex));
+                addChunk(health, ChunkHolders.listPresumedHolders(replicas, file, chunkIndex));
             }
         }
         for (AddChunk chunk : file.getOpenChunks()) {
-            addChunk(health, ChunkHolders.listHolders(replicas, file, chunk.getChunkIndex()));
+            addChunk(health, ChunkHolders.listPresumedHolders(replicas, file, chunk.getChunkIndex()));
         }
         return health.build();
     }

@@ -218,6 +218,13 @@ public final class StorageManager {
     private final class ChangeListener implements StateListener {
         @Override
         public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+            if (after != null) {
+                for (AddChunk chunk : after.getOpenChunks()) {
+                    if (before == null || before.findOpenChunk(chunk.getChunkIndex()) == null) {
+                        replicas.openChunk(after.id(), chunk);
+                    }
+                }
+            }
             if (before == null) {
                 return;
             }

@@ -1,6 +1,9 @@
 package io.leasefs.simulator.scenario;
 
+import static io.leasefs.simulator.scenario.Messages.REPORT;
 import static io.leasefs.simulator.scenario.Messages.SEAL;
+import static io.leasefs.simulator.scenario.Messages.matchReport;
+import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +13,8 @@ import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.Maintenance;
+import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -90,12 +95,60 @@ class ClusterHealthTest extends ScenarioFixture {
         network.holdMessages(SEAL);
         recording.closeFile();
 
-        FileHealth health = cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
+        assertThat(fetchHealth())
+                .isEqualTo(FileHealth.newBuilder().setChunkCount(1).build());
+    }
+
+    @Test
+    void newChunksAreHealthyBeforeTheirReplicasAreReported() throws IOException {
+        MessageRule reports = network.holdMessages(REPORT);
+        Recording recording = createRecording(PATH);
+        recording.flushBytes(1000);
+
+        assertThat(countUnhealthyChunks()).isZero();
+        recording.closeFile();
+        assertThat(fetchHealth())
+                .isEqualTo(FileHealth.newBuilder().setChunkCount(1).build());
+        reports.removeRule();
+    }
+
+    @Test
+    void newChunkIsUnhealthyOnceAnUnreportedMemberStops() throws IOException {
+        MessageRule reports = network.holdMessages(REPORT);
+        Recording recording = createRecording(PATH);
+        recording.flushBytes(1000);
+        recording.getClient().crashProcess();
+
+        recording.getPipeline().getFirst().crashProcess();
+        reports.removeRule();
+        cluster.runFor(Duration.ofMillis(50));
+
+        assertThat(countUnhealthyChunks()).isPositive();
+    }
+
+    @Test
+    void newChunkIsUnhealthyOnceAMembersHeartbeatProvesThatNoReportFollows() throws IOException {
+        startCluster(LONG_LEASES.withServerCounts(3, 3));
+        MessageRule reports = network.dropMessages(matchReport(ReportMessage::hasChanges)
+                .and(matchSource(cluster.getChunkServers().getFirst())));
+        Recording recording = startRecording(1000);
+        runForSeconds(3);
+
+        assertThat(fetchHealth().getUnderReplicatedChunkCount())
+                .isEqualTo(recording.getFile().getOpenChunks().size());
+        reports.removeRule();
+    }
+
+    private int countUnhealthyChunks() throws IOException {
+        FileHealth health = fetchHealth();
+        return health.getUnderReplicatedChunkCount() + health.getMissingChunkCount();
+    }
+
+    private FileHealth fetchHealth() throws IOException {
+        return cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
                 .entries()
                 .getFirst()
                 .health();
-
-        assertThat(health).isEqualTo(FileHealth.newBuilder().setChunkCount(1).build());
     }
 
     @Test
