@@ -108,7 +108,7 @@ public final class ReplicaManager {
             promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
             if (table.findReplica(chunkId) instanceof SealedReplica sealed
                     && Duplicates.matchesFence(sealed, command)) {
-                return describeSealedReplica(sealed, describeFence(chunkId, command));
+                return describeSealedReplica(sealed, command.getMaxFlushPoint(), describeFence(chunkId, command));
             }
             OpenReplica replica = findFenceTarget(chunkId, command);
             if (replica == null) {
@@ -293,11 +293,12 @@ public final class ReplicaManager {
     }
 
     /** A sealed replica holds every committed packet of its extent, as a continuous one does. After a read error the leader asks again. */
-    private CompletableFuture<FenceResult> describeSealedReplica(SealedReplica replica, FenceResult absentResult) {
+    private CompletableFuture<FenceResult> describeSealedReplica(
+            SealedReplica replica, long maxFlushPoint, FenceResult absentResult) {
         return DiskTasks.submitTask(
                         volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
                         loop,
-                        () -> SealedProgress.readProgress(replica))
+                        () -> SealedProgress.readProgress(replica, maxFlushPoint))
                 .thenApply(progress -> absentResult.toBuilder()
                         .setIsPresent(true)
                         .setIsContinuous(true)

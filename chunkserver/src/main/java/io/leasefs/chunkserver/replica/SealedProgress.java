@@ -11,13 +11,17 @@ import java.io.IOException;
 final class SealedProgress {
     private SealedProgress() {}
 
-    /** Returns the sealed extent and the last flush point within it. Blocks, and reads from the end backwards. */
-    static Progress readProgress(SealedReplica replica) throws IOException {
+    /**
+     * Returns the sealed extent and its last flush point up to {@code maxFlushPoint}, for which 0 means no limit. Blocks, and
+     * reads from the end backwards.
+     */
+    static Progress readProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
         Progress extent = replica.readExtent();
+        long limitOffset = maxFlushPoint == 0 ? extent.getEndOffset() : Math.min(maxFlushPoint, extent.getEndOffset());
         long flushPoint = 0;
         for (long endOffset = extent.getEndOffset(); flushPoint == 0 && endOffset > extent.getStartOffset(); ) {
             long startOffset = Math.max(extent.getStartOffset(), endOffset - Protocols.MAX_READ_BYTES);
-            flushPoint = findLastFlushPoint(replica, startOffset, endOffset, extent.getEndOffset());
+            flushPoint = findLastFlushPoint(replica, startOffset, endOffset, limitOffset);
             endOffset = startOffset;
         }
         return extent.toBuilder().setFlushPoint(flushPoint).build();

@@ -36,6 +36,7 @@ final class ChunkRecovery {
     private final List<Member> members = new ArrayList<>();
     private final List<FinishedCopy> finishedCopies = new ArrayList<>();
     private final CopyAttempts copyAttempts = new CopyAttempts();
+    private long maxFlushPoint;
 
     ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
@@ -52,6 +53,11 @@ final class ChunkRecovery {
                 AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
         holders.forEach(holder -> chunk.addMemberStorageIds(holder.getStorageId()));
         return new ChunkRecovery(scope, chunkId.fileId(), version, chunk.build());
+    }
+
+    /** Makes the holders of a sealed replica ignore the flush points above {@code offset}. */
+    void limitFlushPoint(long offset) {
+        maxFlushPoint = offset;
     }
 
     boolean isSealedQuery() {
@@ -88,7 +94,7 @@ final class ChunkRecovery {
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
             }
-            if (scope.commands().addFence(stream, chunkId, pipelineId, version)) {
+            if (scope.commands().addFence(stream, chunkId, pipelineId, version, maxFlushPoint)) {
                 if (member.stream == null) {
                     member.firstFenceNanos = scope.getNanos();
                 }

@@ -46,10 +46,9 @@ final class SealedFlushPointSearch {
         if (query == null || query.getChunkIndex() != answer.getChunkIndex() || !answer.getIsPresent()) {
             return;
         }
-        // A recovery may have cut the chunk after its replicas were sealed. Its end is then a flush point.
-        flushPoint = answer.getDurable().getEndOffset() > endOffset
-                ? endOffset
-                : answer.getDurable().getFlushPoint();
+        // Only a server of an earlier release exceeds the query's limit. The chunk's end is then the best estimate,
+        // because a recovery cuts at a flush point.
+        flushPoint = Math.min(answer.getDurable().getFlushPoint(), endOffset);
         endOffset = file.extents().getStartOffset(answer.getChunkIndex());
         query = null;
     }
@@ -67,6 +66,8 @@ final class SealedFlushPointSearch {
                     scope.replicas()
                             .getReplicas(new ChunkId(file.id(), chunkIndex))
                             .sealedHolders());
+            // A replica is longer than its chunk if a recovery has cut the chunk, or a restore has kept all packets.
+            query.limitFlushPoint(endOffset);
         }
         query.fenceMembers();
     }

@@ -37,11 +37,16 @@ public final class CommandSender {
 
     /** Adds a fence, as {@link #addCommand} does. */
     public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version) {
+        return addFence(stream, chunkId, pipelineId, version, 0);
+    }
+
+    public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version, long maxFlushPoint) {
         FenceReplica.Builder fence = FenceReplica.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
                 .setPipelineId(pipelineId)
-                .setVersion(version);
+                .setVersion(version)
+                .setMaxFlushPoint(maxFlushPoint);
         return addCommand(stream, command -> command.addFences(fence));
     }
 

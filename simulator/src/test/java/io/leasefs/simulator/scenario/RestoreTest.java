@@ -25,6 +25,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
+import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -37,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -125,6 +127,44 @@ class RestoreTest {
         restoreBackup(backup);
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    /** The writer seals its first chunk within a flush. The members miss that seal, and hold the rest of the flush. */
+    @Test
+    void acceptedLossEndsAtAFlushPointIfTheRestoreKeptALongerReplica() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        byte[] expectedBytes = writtenBytes;
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        // The first batch of 128 KiB is sent and acknowledged without a flush.
+        writeBytes(140_000);
+        runForSeconds(3);
+        MessageRule acknowledgements = cluster.getNetwork().holdMessages(Messages.ACKNOWLEDGEMENT);
+        CompletableFuture<Long> flush = writer.getAsyncWriter().flush();
+        cluster.runFor(Duration.ofMillis(50));
+        pipeline.forEach(SimulatedNode::cutPower);
+        cluster.getNetwork().dropMessages(Messages.ACKNOWLEDGEMENT.and(Messages.matchSource(pipeline.getFirst())));
+        acknowledgements.removeRule();
+        cluster.waitForResult(flush);
+        runForSeconds(1);
+        assertThat(cluster.getFile(PATH).extents().getLength())
+                .isStrictlyBetween((long) expectedBytes.length, (long) writtenBytes.length);
+        ByteString backup = cluster.takeBackup();
+        writerClient.crashProcess();
+        cluster.getChunkServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.restoreBackup(backup);
+        pipeline.forEach(SimulatedNode::startProcess);
+        runForSeconds(5);
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance()));
+        runForSeconds(10);
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        runForSeconds(10);
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(expectedBytes.length);
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
     @Test
