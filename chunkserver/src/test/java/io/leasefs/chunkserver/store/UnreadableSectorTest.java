@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -180,6 +181,54 @@ final class UnreadableSectorTest {
         }
 
         assertThat(verifyRange(replica, 0, 200_000)).isEqualTo(200_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void findsPacketsAfterLongUnreadableRange(StoreType storeType) throws IOException {
+        String path = writeOpenReplica(storeType);
+        makeRangeUnreadable(path, 20_000, 120_000);
+
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+
+        assertThat(loaded.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.INTACT);
+        assertThat(verifyRange(loaded, 130_000, 300_000)).isEqualTo(300_000);
+    }
+
+    @Test
+    @ExpectedFailure("after 16 unreadable blocks, a scan skips to the last unreadable block of that MiB")
+    void findsPacketsBetweenUnreadableRanges() {
+        String path = writeOpenReplica(StoreType.FILE);
+        makeRangeUnreadable(path, 20_000, 120_000);
+        makeRangeUnreadable(path, 250_000, 250_001);
+
+        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class)
+                        .getDamage()
+                        .getLaterExtentsList())
+                .anyMatch(extent -> extent.getStartOffset() <= 130_000);
+    }
+
+    /** Stores 300,000 bytes in one unsealed replica, and returns the path of the file that has them. */
+    private String writeOpenReplica(StoreType storeType) {
+        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
+        UnsealedReplica replica = fixture.createReplica();
+        for (int offset = 0; offset < 300_000; offset += 10_000) {
+            int endOffset = offset + 10_000;
+            fixture.appendPacket(replica, offset, 10_000, true);
+            fixture.waitUntil(() -> replica.getDurable().getEndOffset() == endOffset);
+        }
+        fixture.host.cutPower();
+        return fixture.simulatedDisk.listFileSizes().entrySet().stream()
+                .filter(file -> !file.getKey().endsWith("spare"))
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
+    }
+
+    private void makeRangeUnreadable(String path, int startPosition, int endPosition) {
+        for (int position = startPosition; position < endPosition; position += SECTOR_BYTES) {
+            fixture.simulatedDisk.makeSectorUnreadable(path, position);
+        }
     }
 
     private void writeReplicas(StoreType storeType) {

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DedicatedFiles {
     private static final Logger LOG = LoggerFactory.getLogger(DedicatedFiles.class);
-    private static final String DIRECTORY = Addresses.DIRECTORY + "/replicas";
+    private static final String DIRECTORY_NAME = "replicas";
+    private static final String DIRECTORY = Addresses.DIRECTORY + "/" + DIRECTORY_NAME;
     private static final String SUFFIX = ".replica";
 
     /** Keeps the listing of one subdirectory near 1,500 names on a full disk. */
@@ -77,14 +78,17 @@ final class DedicatedFiles {
     /** Repeats the deletions of {@link #deleteUnloggedFile} in a catalog that is being loaded. Blocks. */
     static void removeEntriesWithoutFile(Disk disk, Catalog catalog) throws IOException {
         var serialNumbers = new LongOpenHashSet();
+        // Directories are created with their first file. Only a listing proves an absence, because the disk may be
+        // unmounted.
+        List<String> subdirectories = disk.listDirectory(Addresses.DIRECTORY).contains(DIRECTORY_NAME)
+                ? disk.listDirectory(DIRECTORY)
+                : List.of();
         for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
-            try {
+            if (subdirectories.contains(Integer.toString(index))) {
                 disk.listDirectory(getSubdirectory(index)).stream()
                         .map(DedicatedFiles::parseFileName)
                         .filter(Objects::nonNull)
                         .forEach(serialNumber -> serialNumbers.add(serialNumber.longValue()));
-            } catch (NoSuchFileException _) {
-                // A subdirectory is created with its first file.
             }
         }
         for (SealedLogReplica replica : catalog.listSealedReplicas()) {

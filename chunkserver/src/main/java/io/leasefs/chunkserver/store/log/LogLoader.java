@@ -11,6 +11,7 @@ import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,13 +66,16 @@ final class LogLoader {
             loadCheckpoint(disk, copy, names, catalog);
             var numbers = new TreeSet<Integer>();
             catalog.getSegments().listSegments(replaySegment).forEach(segment -> numbers.add(segment.number));
+            Set<Integer> listedNumbers = Set.copyOf(numbers);
             if (writtenMarker.getSegment() >= Math.max(1, replaySegment)) {
                 // No later batch would show that this segment is missing.
                 numbers.add(writtenMarker.getSegment());
             }
             for (int number : numbers) {
                 lastSegment = number;
-                replay.replaySegment(Math.max(copy.replayAddress(), Addresses.createAddress(number, 0)));
+                replay.replaySegment(
+                        Math.max(copy.replayAddress(), Addresses.createAddress(number, 0)),
+                        listedNumbers.contains(number));
             }
             replay.finishReplay();
         } catch (RuntimeException error) {

@@ -52,8 +52,12 @@ final class LogReplay {
         this.appliedAddress = replayAddress;
     }
 
-    /** Applies the batches from {@code startAddress} to the end of its segment. Segments come in ascending order. */
-    void replaySegment(long startAddress) throws ResourceLimitException {
+    /**
+     * Applies the batches from {@code startAddress} to the end of its segment. Segments come in ascending order.
+     *
+     * @param isListed whether the directory's listing had the segment. If it is missing now, the disk may be unmounted.
+     */
+    void replaySegment(long startAddress, boolean isListed) throws ResourceLimitException {
         int number = Addresses.getSegment(startAddress);
         try (DiskFile file = disk.openFile(Addresses.getSegmentPath(number))) {
             if (file.getSize() > Addresses.getPosition(startAddress)) {
@@ -65,7 +69,11 @@ final class LogReplay {
         } catch (ResourceLimitException error) {
             throw error;
         } catch (IOException error) {
-            recordReadError(startAddress, error);
+            if (isListed || !(error instanceof NoSuchFileException)) {
+                recordReadError(startAddress, error);
+            } else {
+                recordDamage(startAddress, error.toString());
+            }
         }
     }
 
@@ -169,9 +177,7 @@ final class LogReplay {
     }
 
     private void recordReadError(long address, IOException error) {
-        if (!(error instanceof NoSuchFileException)) {
-            failedAddresses.add(address);
-        }
+        failedAddresses.add(address);
         recordDamage(address, error.toString());
     }
 

@@ -170,13 +170,32 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         for (int index = 0; index < lengthBytes && failedCount < MAX_FAILED_BLOCK_COUNT; index = buffer.writerIndex()) {
             int blockBytes =
                     Math.min(lengthBytes - index, Disk.BLOCK_BYTES - (int) ((position + index) % Disk.BLOCK_BYTES));
-            IOException error = tryRead(buffer, position + index, blockBytes);
-            if (error != null) {
-                errorListener.accept(error);
+            if (!readBlock(buffer, position + index, blockBytes, errorListener)) {
                 failedCount++;
             }
-            buffer.writeZero(index + blockBytes - buffer.writerIndex());
         }
+        // Reading the rest backwards finds the packets after a long unreadable range, with at most one more failure.
+        int restIndex = buffer.writerIndex();
+        buffer.writeZero(lengthBytes - restIndex);
+        boolean isReadable = true;
+        for (int endIndex = lengthBytes; endIndex > restIndex && isReadable; ) {
+            int index = Math.max(restIndex, endIndex - 1 - (int) ((position + endIndex - 1) % Disk.BLOCK_BYTES));
+            isReadable = readBlock(buffer.writerIndex(index), position + index, endIndex - index, errorListener);
+            endIndex = index;
+        }
+        buffer.writerIndex(lengthBytes);
+    }
+
+    /** Appends {@code blockBytes} to {@code buffer}, and returns false if they are zeros in place of unreadable bytes. */
+    private boolean readBlock(ByteBuf buffer, long position, int blockBytes, Consumer<IOException> errorListener)
+            throws IOException {
+        int endIndex = buffer.writerIndex() + blockBytes;
+        IOException error = tryRead(buffer, position, blockBytes);
+        if (error != null) {
+            errorListener.accept(error);
+        }
+        buffer.writeZero(endIndex - buffer.writerIndex());
+        return error == null;
     }
 
     /** Appends to {@code buffer}, and returns the error if the device cannot deliver the range. */

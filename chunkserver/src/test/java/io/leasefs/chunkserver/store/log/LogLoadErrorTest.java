@@ -4,6 +4,7 @@ import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
@@ -19,6 +20,8 @@ import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A load that cannot see all records destroys no intact replica, and shortens none silently. */
 final class LogLoadErrorTest {
@@ -90,6 +94,32 @@ final class LogLoadErrorTest {
         });
 
         assertThatThrownBy(fixture::restartStore).hasMessageContaining("no intact checkpoint");
+    }
+
+    @Test
+    void keepsSegmentThatWasUnmountedBetweenListingAndReplay() throws IOException {
+        writeSealedReplica(0);
+        List<String> paths =
+                fixture.listSegments().stream().map(Map.Entry::getKey).toList();
+        fixture.host.cutPower();
+        fixture.simulatedDisk.setOpenFault(path -> paths.contains(path) ? new NoSuchFileException(path) : null);
+        assertThat(fixture.restartStore()).isEmpty();
+
+        fixture.simulatedDisk.setOpenFault(_ -> null);
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+
+        verifyInventory(0);
+    }
+
+    @Test
+    void keepsEntriesOfDedicatedFilesWhileDiskIsUnmounted(@TempDir Path mountPoint) throws IOException {
+        writeDedicatedFiles();
+        fixture.restartStore();
+        Catalog catalog = ((LogReplicaStore) fixture.store).getLog().catalog();
+
+        assertThatThrownBy(() -> DedicatedFiles.removeEntriesWithoutFile(new LocalDisk(mountPoint), catalog))
+                .isInstanceOf(NoSuchFileException.class);
+        assertThat(catalog.listSealedReplicas()).hasSize(6);
     }
 
     @Test
