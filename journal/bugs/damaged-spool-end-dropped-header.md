@@ -12,4 +12,6 @@
 - **Cost:** Two new fields in the index. After a restart of MP4 or Matroska, text is flushed 2 s late, and other data without a
   format up to 256 MiB late. A loss of exactly whole fragments or blocks at the end of the spool is not noticed, so the frames
   up to the next key frame can lack their references.
-- **Test:** `ContinuationCheckTest`.
+- **Test:** `ContinuationCheckTest`. Its expected failures `resumesAtKeyFrameAfterLossOfWholeFragment` and
+  `resumesAtKeyFrameAfterLossOfWholeCluster` show the unnoticed loss. It takes a power loss that undoes the checksums too: with
+  only the data file cut at the same offsets, the recording resumes at a key frame.

@@ -12,7 +12,8 @@ and is postponed to the next key frame if that input had the predicted one. Repo
 TLS reads the socket before it decrypts the records that it has buffered.
 
 **Cost.** A stop takes up to 6 s after `drain.timeout`, in place of 5 s. Input that is unread by then is still lost: on an overloaded machine,
-13 of 50 segments in one of two runs.
+13 of 50 segments in one of two runs. The expected failure `DrainBacklogTest.storesPipelinedUploadsThatOutlastTheDrain` shows it.
+A drain without a deadline would never end while the cluster is down, and a service manager's SIGKILL would lose the same input.
 
 **Tests.** `DrainTest.storesPipelinedUploadsThatWaitInTheSocket`, `storesLiveUploadThatWaitsInTheSocketAtTheTimeout` and
 `storesFramesThatArriveWithThePredictedOne` failed before.

@@ -13,3 +13,7 @@ a reader. ffmpeg's muxers open their uploads for writing only and parse no respo
 response that never comes. The manual already required TCP forwarding for this option.
 
 **Test.** `PipelinedUploadTest.sendsNoByteToPersistentUploader` failed before.
+
+**Still open.** A proxy in HTTP mode needs each response and relays it, so the uploader's close again discards its unsent segments.
+The expected failure `PipelinedUploadTest.keepsLastSegmentsBehindProxyThatRelaysResponses` shows it with a model of ffmpeg and of the proxy,
+on real sockets. `keepsLastSegmentsBehindProxyThatRelaysNoResponse` is its control.

@@ -12,6 +12,7 @@ further block.
 **Cost.** None. The index format is unchanged.
 
 **Limit.** The flush is still missed if a pipeline failure made the empty packet the first of the next chunk and no later flush follows in the backup's
-chunks, or if an index of 0.2.0 has an entry for it. The restore keeps the bytes on disk.
+chunks, or if an index of 0.2.0 has an entry for it. The restore keeps the bytes on disk. A chunk that has only that packet is sealed empty and
+deleted, so no replica records the flush. The expected failure `RestoreTest.keepsFlushThatAnEmptyPacketMarkedInTheNextChunk` shows it.
 
 **Test.** `RestoreTest.keepsFlushThatAnEmptyPacketMarked`.

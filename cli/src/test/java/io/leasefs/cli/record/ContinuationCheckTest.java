@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,7 +19,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +33,8 @@ class ContinuationCheckTest extends SimulatedRecorder {
 
     /** Inside the third group of pictures, which has the frames 50 to 74. */
     private static final int CRASH_STEP = 68;
+
+    private static final int CLUSTER_ID = 0x1F43B675;
 
     private static final Map<String, byte[]> CLIPS_BY_FORMAT = new HashMap<>();
 
@@ -180,6 +185,36 @@ class ContinuationCheckTest extends SimulatedRecorder {
         finishRecording();
 
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
+    @Test
+    @ExpectedFailure("a loss of whole fragments at the end of the spool is not noticed")
+    void resumesAtKeyFrameAfterLossOfWholeFragment() throws Exception {
+        byte[] clip = getClip(Clips.FRAGMENTED_MP4 + " -frag_duration 200000");
+        recordAcrossTruncation(clip, Clips.findFragment(clip, 12), Clips.findFragment(clip, 13));
+
+        assertFramesAroundGap(clip, 50, 75);
+    }
+
+    @Test
+    @ExpectedFailure("a loss of whole blocks at the end of the spool is not noticed")
+    void resumesAtKeyFrameAfterLossOfWholeCluster() throws Exception {
+        byte[] clip = getClip(MATROSKA + " -cluster_time_limit 200");
+        int[] clusterOffsets = IntStream.range(0, clip.length - Integer.BYTES)
+                .filter(offset -> ByteBuffer.wrap(clip).getInt(offset) == CLUSTER_ID)
+                .filter(offset -> offset > clip.length * 55 / STEP_COUNT)
+                .toArray();
+        recordAcrossTruncation(clip, clusterOffsets[0], clusterOffsets[1]);
+
+        assertFramesAroundGap(clip, 50, 75);
+    }
+
+    /** Records {@code clip} as if a power loss at {@code crashOffset} had undone all writes after {@code keptOffset}. */
+    private void recordAcrossTruncation(byte[] clip, int keptOffset, int crashOffset) throws Exception {
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, keptOffset));
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(clip, crashOffset, clip.length - crashOffset));
+        finishRecording();
     }
 
     private static synchronized byte[] getClip(String format) throws Exception {

@@ -227,6 +227,24 @@ class RestoreTest {
     }
 
     @Test
+    @ExpectedFailure("A restore misses a flush whose empty packet is the first of its chunk")
+    void keepsFlushThatAnEmptyPacketMarkedInTheNextChunk() throws IOException {
+        startCluster(1, OPTIONS);
+        writerClient = cluster.createClient(config -> config.withClientBufferBytes(1));
+        writer = writerClient.createFile(PATH);
+        writeBytes(1000);
+        writerClient.writeFile("/other", cluster.generateBytes(1000));
+        cluster.getPipeline(PATH).getFirst().restartProcess();
+        writer.flushBytes();
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
     void doesNotWaitForRunningServerWhoseDiskWasReplaced() throws IOException {
         startRecording(1);
         flushBytes(1000);
