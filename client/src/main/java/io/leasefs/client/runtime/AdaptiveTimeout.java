@@ -35,9 +35,9 @@ public final class AdaptiveTimeout {
         deviationNanos += (Math.abs(errorNanos) - deviationNanos) / sampleCount;
     }
 
-    /** Returns the timeout, doubled {@code backoffCount} times, and at most 10 s. */
+    /** Returns the timeout, doubled {@code backoffCount} times if that is positive, and at most 10 s. */
     public long getTimeoutNanos(int backoffCount) {
         long timeoutNanos = Math.max(minNanos, 2 * meanNanos + 4 * deviationNanos);
-        return Math.min(MAX_NANOS, timeoutNanos << Math.min(backoffCount, 10));
+        return Math.min(MAX_NANOS, timeoutNanos << Math.max(0, Math.min(backoffCount, 10)));
     }
 }
