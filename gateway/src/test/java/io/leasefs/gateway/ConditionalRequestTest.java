@@ -189,6 +189,16 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
         }
     }
 
+    @Test
+    void recentManifestFailsIfUnmodifiedSince() throws Exception {
+        String path = directory + "/b.m3u8";
+        gateway.putFile(path, CONTENT);
+
+        var request = gateway.createRequest(path).header("If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT");
+
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(412);
+    }
+
     /** The leader's clock is 2 s behind the gateway's, and gives two versions the same second. */
     @Test
     void dateOfRecentManifestDoesNotValidateItsSuccessor() throws Exception {

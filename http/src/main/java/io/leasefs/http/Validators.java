@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entityTag a strong, quoted tag, or the empty string if the resource has none
  * @param modificationTime null if the resource has none
+ * @param isDateWeak whether a later version may get the same date, so that the date can only refuse a request
  */
-public record Validators(String entityTag, @Nullable Instant modificationTime) {
+public record Validators(String entityTag, @Nullable Instant modificationTime, boolean isDateWeak) {
     public static final Validators NONE = new Validators("", null);
+
+    public Validators(String entityTag, @Nullable Instant modificationTime) {
+        this(entityTag, modificationTime, false);
+    }
 
     /** File ids are never reused, and visible bytes never change. An open file counts as modified now. */
     public static Validators forFile(long fileId, long length, boolean isOpen, long modificationTimeMillis) {
@@ -22,7 +27,8 @@ public record Validators(String entityTag, @Nullable Instant modificationTime) {
 
     /** Returns whether the second of the modification time has ended, so that no later change can share its date. */
     boolean hasStrongDate() {
-        return modificationTime != null
+        return !isDateWeak
+                && modificationTime != null
                 && modificationTime.isBefore(Instant.now().truncatedTo(ChronoUnit.SECONDS));
     }
 }

@@ -256,6 +256,16 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @Test
+    @ExpectedFailure("under 4 kB of MPEG-TS before another format is stored with its torn packet")
+    void discardsTornPacketOfVeryShortTransportStream() throws Exception {
+        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MPEG_TS), 0, 1580));
+        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MATROSKA)));
+        finishRecording();
+
+        assertThat(filesById.values()).extracting(ByteString::size).doesNotContain(1580);
+    }
+
+    @Test
     void keepsTransportStreamThatCarriesMp4HeaderInOneFile() throws Exception {
         byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
         byte[] payload = Clips.encodeClip(1, H264_AND_AAC + FRAGMENTED_MP4);

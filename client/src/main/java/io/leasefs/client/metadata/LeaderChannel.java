@@ -282,6 +282,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
         call.callId = ++lastCallId;
         call.attemptCount++;
+        call.attemptPreparer.run();
         call.sendNanos = clock.getNanos();
         callsInFlight.put(call.callId, call);
         peer.send(

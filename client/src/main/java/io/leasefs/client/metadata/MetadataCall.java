@@ -22,6 +22,9 @@ final class MetadataCall {
     @Nullable
     Consumer<MetadataResponse> lateResultHandler;
 
+    /** Updates {@link #request} before each attempt. */
+    Runnable attemptPreparer = () -> {};
+
     /** The id of the attempt in flight, or 0. */
     long callId;
 

@@ -175,6 +175,8 @@ public final class Session {
                 .setSessionId(grant.getSessionId())
                 .setRequestId(requestId)
                 .setLowestPendingRequestId(getLowestPendingId());
+        call.attemptPreparer = () ->
+                call.request.getEditBuilder().setLowestPendingRequestId(Math.min(requestId, getLowestPendingId()));
         Consumer<MetadataResponse> lateResultHandler = call.lateResultHandler;
         if (lateResultHandler != null) {
             call.lateResultHandler = response -> {

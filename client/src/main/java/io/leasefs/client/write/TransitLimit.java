@@ -2,10 +2,11 @@ package io.leasefs.client.write;
 
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.pipeline.HeartbeatMonitor;
 import java.time.Duration;
 
 /**
- * Limits the bytes of one chunk that have not reached its head to about what the link delivers in a second. Sent bytes
+ * Limits the bytes of one chunk that have not reached its head to about what the link delivers in a second and a round trip. Sent bytes
  * cannot be recalled, so on a slow link a full window would delay every probe, creation and stream behind it for minutes.
  * The samples are answers to probes, which involve no disk. It performs no I/O and reads no clock.
  */
@@ -16,10 +17,19 @@ final class TransitLimit {
     private static final long TARGET_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_GROWTH_FACTOR = 8;
 
+    private static final long MAX_ROUND_TRIP_NANOS = HeartbeatMonitor.PIPELINE_SILENCE_TIMEOUT.toNanos();
+
     private long limitBytes = MIN_BYTES;
+
+    /** The shortest delay of any answer. Bytes that are on the wire for that long wait in no queue. */
+    private long roundTripNanos = MAX_ROUND_TRIP_NANOS;
 
     long getBytes() {
         return limitBytes;
+    }
+
+    void recordRoundTrip(long nanos) {
+        roundTripNanos = Math.min(roundTripNanos, nanos);
     }
 
     /** Records that {@code byteCount} bytes took at most {@code nanos} to arrive, which may raise the limit. */
@@ -30,7 +40,7 @@ final class TransitLimit {
 
     /** Records that a probe waited for {@code nanos} behind at most {@code byteCount} bytes, which may lower the limit. */
     void recordQueueDelay(long byteCount, long nanos) {
-        if (nanos > 2 * TARGET_NANOS) {
+        if (nanos > 2 * (TARGET_NANOS + roundTripNanos)) {
             limitBytes = Math.min(limitBytes, Math.max(scaleToTarget(byteCount, nanos), MIN_BYTES));
         }
     }
@@ -39,7 +49,7 @@ final class TransitLimit {
         limitBytes = MIN_BYTES;
     }
 
-    private static long scaleToTarget(long byteCount, long nanos) {
-        return byteCount * TARGET_NANOS / Math.max(1, nanos);
+    private long scaleToTarget(long byteCount, long nanos) {
+        return byteCount * (TARGET_NANOS + roundTripNanos) / Math.max(1, nanos);
     }
 }

@@ -15,6 +15,7 @@ final class TransitWindow {
 
     private final TransitLimit limit;
     private final EventLoop loop;
+    private final long startNanos;
     private final ArrayDeque<Probe> pendingProbes = new ArrayDeque<>(1);
     private Burst lastBurst = new Burst(0, 0, 0);
     private long deliveredPosition;
@@ -22,6 +23,12 @@ final class TransitWindow {
     TransitWindow(TransitLimit limit, EventLoop loop) {
         this.limit = limit;
         this.loop = loop;
+        this.startNanos = loop.getNanoTime();
+    }
+
+    /** The creation's answer is the only one that never waits behind the chunk's own bytes. */
+    void recordCreation() {
+        limit.recordRoundTrip(loop.getNanoTime() - startNanos);
     }
 
     /** Records that the bytes before {@code position} are not in transit. */
@@ -49,7 +56,11 @@ final class TransitWindow {
 
     void recordAnswer() {
         Probe probe = pendingProbes.poll();
-        if (probe != null && probe.transitBytes > 0) {
+        if (probe == null) {
+            return;
+        }
+        limit.recordRoundTrip(loop.getNanoTime() - probe.sendNanos);
+        if (probe.transitBytes > 0) {
             Burst burst = probe.lastBurst;
             limit.recordDelivery(burst.endPosition - burst.startPosition, loop.getNanoTime() - burst.sendNanos);
             limit.recordQueueDelay(probe.transitBytes, loop.getNanoTime() - probe.sendNanos);

@@ -196,6 +196,7 @@ final class WriterChunk implements WriteStream.Listener {
     @Override
     public void onCreated() {
         isCreated = true;
+        transit.recordCreation();
         probe.cancelDeadline();
         clearSuspects(Cause.CONNECTION);
         listener.advanceStream();

@@ -431,6 +431,34 @@ class MetadataAccessTest extends SimulatedClientFixture {
         }
     }
 
+    /** The leader releases recorded responses only below that id, and refuses edits while it keeps too many. */
+    @Test
+    void retriedEditCarriesCurrentLowestPendingId() throws IOException {
+        AsyncClient client = writerClient.getAsyncClient();
+        cluster.waitForResult(client.createDirectory("/session", false));
+        MessageRule drop = cluster.getNetwork()
+                .dropMessages(Envelope.matchMessage(
+                        MetadataRequest.class, request -> request.toString().contains("/second")));
+        CompletableFuture<?> first = client.createDirectory("/first", false);
+        CompletableFuture<?> second = client.createDirectory("/second", false);
+        cluster.waitForResult(first);
+        var lagCounts = new ArrayList<Long>();
+        cluster.observeEdits((edit, response) -> {
+            if (edit.hasClientEdit()) {
+                lagCounts.add(edit.getClientEdit().getRequestId()
+                        - edit.getClientEdit().getLowestPendingRequestId());
+            }
+        });
+
+        drop.removeRule();
+        cluster.getNetwork()
+                .resetConnections(
+                        writerClient.getHost(), cluster.waitForLeader().getHost());
+        cluster.waitForResult(second);
+
+        assertThat(lagCounts).endsWith(0L);
+    }
+
     private void loseNextEditReply(boolean hasFailover) {
         var isArmed = new AtomicBoolean(true);
         cluster.observeEdits((edit, response) -> {

@@ -63,6 +63,17 @@ class SlowUplinkWriterTest extends SimulatedClientFixture {
     }
 
     @Test
+    void recordingKeepsUpOverRoundTripOfMoreThanOneSecond() throws IOException {
+        cluster.getNetwork().setLatency(Duration.ofMillis(550), Duration.ofMillis(551));
+        AsyncWriter writer = startRecording(writerClient, PATH);
+
+        recordFeed(writer, 400_000, 60);
+
+        assertThat(writer.getPosition() - writer.getFlushedLength()).isLessThan(10 * 400_000);
+        assertThat(writer.getFlushedLength()).isGreaterThan(50 * 400_000);
+    }
+
+    @Test
     void recordingCatchesUpAfterOutage() throws IOException {
         int feedBytesPerSecond = 125_000;
         AsyncWriter writer = startRecording(writerClient, PATH);

@@ -47,7 +47,7 @@ public final class RangeSender {
         Validators validators = getValidators(input, length);
         if (Manifests.isManifest(path)
                 && System.currentTimeMillis() - input.getModificationTimeMillis() < MIN_DATED_MANIFEST_AGE_MILLIS) {
-            validators = new Validators(validators.entityTag(), null);
+            validators = new Validators(validators.entityTag(), validators.modificationTime(), true);
         }
         sendContent(exchange, contentType, length, validators, openFile(input));
     }

@@ -83,13 +83,15 @@ public final class SessionTable {
 
     /**
      * Returns whether {@code request} would add a response to those that its session keeps, although the responses of
-     * the session's token take more than {@code limitBytes}.
+     * the session's token take more than {@code limitBytes}. A session's lowest pending edit never does: it releases all
+     * earlier responses, and nothing else may be able to.
      */
     public boolean exceedsResponseLimit(EditRequest request, long limitBytes) {
         Session session = sessions.get(request.getSessionId());
         return session != null
                 && session.responseBytes > EXEMPT_RESPONSE_BYTES
                 && getUsage(session.ownerTokenHash).responseBytes > limitBytes
+                && request.getRequestId() != request.getLowestPendingRequestId()
                 && session.responses.lastLongKey() >= request.getLowestPendingRequestId()
                 && !hasResponse(request);
     }

@@ -76,6 +76,9 @@ class NamespaceBudgetTest {
         assertThat(findRefusal(budget, createFailingEdit(driver, 0, 0))).isNull();
         driver.applyEdit(createFailingEdit(driver, 0, 0));
         assertThat(findRefusal(budget, createFailingEdit(driver, 1, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+        // The session's lowest pending edit is admitted although a later one has a response.
+        driver.applyEdit(createFailingEdit(driver, 2, 0));
+        assertThat(findRefusal(budget, createFailingEdit(driver, 1, 1))).isNull();
         driver.applyEdit(Edit.newBuilder().setEndSessionId(burstSessionId));
         assertThat(findRefusal(budget, createFailingEdit(driver, 1, 0))).isNull();
     }
