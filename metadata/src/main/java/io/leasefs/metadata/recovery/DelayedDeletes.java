@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the response to an edit that has deleted or replaced a file with a writer, until one member of each open chunk
+ * Delays the response to an edit that has deleted or replaced an open file, until one member of each open chunk
  * is fenced. A flush needs no leader, so it would otherwise be acknowledged after the delete has returned.
  *
  * <p>The edit is committed, so the delay is bounded and never an error. Such edits in one log entry wait together.
@@ -46,7 +46,7 @@ public final class DelayedDeletes {
 
     /** Follows a committed change. {@code after} is null if the file is deleted permanently. */
     public void onFileChanged(FileInode before, @Nullable FileInode after) {
-        if (hasWriter(before) && (after == null || (after.isRecovering() && !namespace.isLive(after)))) {
+        if (before.isOpen() && (after == null || (after.isRecovering() && !namespace.isLive(after)))) {
             getCurrentEntry().deletedFiles.add(before);
         }
     }
@@ -110,13 +110,13 @@ public final class DelayedDeletes {
     private void addDetachedFiles(EntryFences entry) {
         entry.hasDetachedFiles = true;
         for (long fileId : scope.state().getOpenFiles().listAllFileIds()) {
-            if (namespace.getInode(fileId) instanceof FileInode file && hasWriter(file) && !namespace.isLive(file)) {
+            if (namespace.getInode(fileId) instanceof FileInode file && file.isOpen() && !namespace.isLive(file)) {
                 entry.deletedFiles.add(file);
             }
         }
     }
 
-    /** A fence at the writer's own epoch ends the stream and writes nothing. Silent members are not awaited. */
+    /** A fence at the writer's own epoch ends the stream and writes nothing, and one at a recovery's repeats its own. Silent members are not awaited. */
     private void fenceChunks(FileInode file, Set<ChunkId> unfencedChunkIds) {
         for (AddChunk chunk : file.getOpenChunks()) {
             var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
@@ -127,10 +127,6 @@ public final class DelayedDeletes {
                 }
             }
         }
-    }
-
-    private static boolean hasWriter(FileInode file) {
-        return file.isOpen() && !file.isRecovering();
     }
 
     private record Answer(MetadataResponse response, Consumer<MetadataResponse> callback) {}

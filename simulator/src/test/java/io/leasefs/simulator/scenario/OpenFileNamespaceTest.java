@@ -94,6 +94,11 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         Recording recording = startRecording(1000);
         MessageRule heldFences = network.holdMessages(Messages.FENCE);
 
+        assertDeleteWaitsForFences(recording, heldFences, deletedPath, isPermanent);
+    }
+
+    private void assertDeleteWaitsForFences(
+            Recording recording, MessageRule heldFences, String deletedPath, boolean isPermanent) throws IOException {
         CompletableFuture<Void> delete = isPermanent
                 ? client.getAsyncClient().deletePathPermanently(deletedPath, true)
                 : client.getAsyncClient().deletePath(deletedPath, true);
@@ -106,6 +111,16 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         if (!isPermanent) {
             cluster.waitForResult(client.getAsyncClient().restorePath(deletedPath, 0, deletedPath));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PATH, "/feeds"})
+    void permanentDeleteWaitsForFencesOfRecoveryThatHasJustStarted(String deletedPath) throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+        cluster.waitForResult(client.getAsyncClient().startLeaseRecovery(PATH));
+
+        assertDeleteWaitsForFences(recording, heldFences, deletedPath, true);
     }
 
     @Test

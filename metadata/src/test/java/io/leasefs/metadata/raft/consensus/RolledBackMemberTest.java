@@ -330,6 +330,37 @@ class RolledBackMemberTest {
         }
     }
 
+    @Test
+    @ExpectedFailure("a member that missed an accepted loss does not open the vote gates of the others")
+    void electsAfterRestartWithMemberThatMissedTheAcceptedLoss() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            try {
+                group.commitEntries(3);
+                group.assertAcknowledgedEntriesEverywhere();
+                TestMember absentMember =
+                        group.getOtherMembers(group.waitForLeader()).getFirst();
+                group.members.forEach(member -> member.stateMachine.logState = LogState.LOST_ENTRIES);
+                waitUntil(
+                        "the absent member knows of the loss",
+                        () -> Files.exists(absentMember.directory.resolve("raft/lost-entries")));
+                absentMember.stop();
+                List<TestMember> otherMembers = group.getOtherMembers(absentMember);
+                otherMembers.forEach(member -> member.stateMachine.logState = LogState.INTACT);
+                acceptLoss(group);
+                waitUntil(
+                        "the other members forget the loss",
+                        () -> otherMembers.stream()
+                                .noneMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
+                otherMembers.forEach(TestMember::stop);
+                TestGroup.startMembers(group.members);
+            } catch (AssertionError error) {
+                throw new IllegalStateException("the set-up failed, which is not the expected failure", error);
+            }
+
+            assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+        }
+    }
+
     private static void acceptLoss(TestGroup group) {
         waitUntil(
                 "the generation rises",

@@ -1,0 +1,12 @@
+# A delete did not wait for the fences of a recovery that had just started
+
+**Found by** an independent, model-run test of deletes, in 5 of 149 attempts: a flush that started after the delete had returned was acknowledged.
+
+**Cause.** The delete waited only for files that were not in recovery, but a recovery's fences may still be in transit.
+
+**Fix.** A permanent delete waits for every open file. A move to the trash does not change a file in recovery, so it still does not
+wait. That recovery includes any acknowledged flush, and the trash keeps it, as in 0.2.0.
+
+**Cost.** Deleting a file in recovery takes one more round trip.
+
+**Test.** `OpenFileNamespaceTest.permanentDeleteWaitsForFencesOfRecoveryThatHasJustStarted`.
