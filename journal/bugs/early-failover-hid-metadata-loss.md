@@ -15,9 +15,8 @@ generation keeps the ids since the check as a range, whose replicas are kept as 
 commands wait for one more edit. If a file in a reissued range is later written and deleted, its replicas stay until
 `delete-unknown-replicas`, which sees them after the leader's next restart.
 
-**Limit.** A chunk server that knows nothing of the lost edits ends the check, so no range is kept. If the leader then changes before any
-other connects, only the ids of directories and the ids beyond the log reveal the loss. A check per chunk server would close that, but would
-delay commands and writes after every failover with an absent server.
+**Limit.** A chunk server that knew nothing of the lost edits ended the check; see
+[stale-server-ended-loss-check.md](stale-server-ended-loss-check.md).
 
 **Tests.** `MetadataLossTest.keepsReplicaWithReissuedIdAcrossFailoverAndAcceptedLoss`, `intactLogEndsItsCheckBeforeChunkServerGetsPosition`, and
 for the limit `detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer`.

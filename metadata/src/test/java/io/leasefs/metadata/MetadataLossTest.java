@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.storage.StorageManager;
+import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.ChunkId;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader with an empty log, and a scripted chunk server that holds a replica from a lost log. */
 class MetadataLossTest {
@@ -255,9 +257,69 @@ class MetadataLossTest {
         assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void keepsReplicaOfRegisteredServerThatConnectsAfterUninvolvedOne(boolean connectsBeforeEdits, boolean failsOver) {
+        startWithAbsentServer(connectsBeforeEdits, failsOver);
+        hasReplica = true;
+        sealedDigest = LOST_CHUNK.computeDigest();
+
+        connectChunkServer(LOST_CHUNK.fileId());
+
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        acceptMetadataLoss();
+        assertThat(storage.findServiceRefusal()).isNull();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(commands).allMatch(command -> command.getDeletesCount() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void intactLogEndsCheckOfAbsentServerBeforeItGetsPosition(boolean failsOver) {
+        startWithAbsentServer(true, failsOver);
+        long checkedIndex = state.getAppliedIndex();
+        commands.clear();
+
+        connectChunkServer(0);
+
+        assertThat(state.getMaintenance().getServerLossChecksList()).isEmpty();
+        assertThat(commands)
+                .filteredOn(ReportCommand::hasTerm)
+                .isNotEmpty()
+                .allMatch(command -> command.getPosition().getIndex() > checkedIndex);
+        seenPosition = state.getAppliedPosition();
+        runTicks();
+        startNextTerm();
+        runTicks();
+        assertThat(storage.findServiceRefusal()).isNull();
+    }
+
+    /** Issues and deletes ids while registered server 2 is absent. Server 1 connects, and has no replica. */
+    private void startWithAbsentServer(boolean connectsBeforeEdits, boolean failsOver) {
+        seenPosition = LogPosition.getDefaultInstance();
+        hasReplica = false;
+        sealedDigest = 0;
+        commitEdit(Edit.newBuilder()
+                .setRegisterServer(ChunkServerRecord.newBuilder()
+                        .setStorageId(2)
+                        .setName("chunk2")
+                        .setAddress("chunk:7000")));
+        startNextTerm();
+        if (connectsBeforeEdits) {
+            connectChunkServer(0);
+        }
+        createDirectories(20, true);
+        if (!connectsBeforeEdits) {
+            connectChunkServer(0);
+        }
+        if (failsOver) {
+            startNextTerm();
+        }
+        storageId = 2;
+    }
+
     @Test
-    @ExpectedFailure(
-            "a chunk server without evidence ends the check for lost edits, and a failover then hides the loss")
+    @ExpectedFailure("a chunk server that the old log has not registered has no check of its own")
     void detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer() {
         hideLossByServerWithoutReplicas(true);
 

@@ -10,6 +10,7 @@ import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
+import io.leasefs.metadata.wire.ServerLossChecks;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Delete;
@@ -231,6 +232,16 @@ public final class MetadataState {
                         && fileId >= maintenance.getLossCheck().getStartInodeId());
     }
 
+    /** Returns whether only a lost part of the log can have placed a replica of {@code fileId} on {@code storageId}. */
+    public boolean isBeyondServerLossCheck(long storageId, long fileId) {
+        for (LossCheck check : maintenance.getServerLossChecksList()) {
+            if (check.getStorageId() == storageId) {
+                return fileId >= check.getStartInodeId();
+            }
+        }
+        return false;
+    }
+
     /**
      * Applies a committed entry and returns one response per edit.
      *
@@ -331,6 +342,7 @@ public final class MetadataState {
             case RESUME_TOKENS ->
                 maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
             case SET_LOSS_CHECK -> setLossCheck(edit.getSetLossCheck());
+            case SET_SERVER_LOSS_CHECKS -> setServerLossChecks(edit.getSetServerLossChecks());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
@@ -448,14 +460,26 @@ public final class MetadataState {
         }
     }
 
+    private void setServerLossChecks(ServerLossChecks checks) {
+        if (checks.getGeneration() == idAllocator.getGeneration()) {
+            maintenance = maintenance.toBuilder()
+                    .clearServerLossChecks()
+                    .addAllServerLossChecks(checks.getChecksList())
+                    .build();
+        }
+    }
+
     private void raiseGeneration(int generation, long timeMillis) {
         long inodeIdLimit = idAllocator.getNextInodeId();
         if (!idAllocator.raiseGeneration(generation)) {
             return;
         }
-        if (maintenance.hasLossCheck()) {
-            idAllocator.addReissuedInodeIds(maintenance.getLossCheck().getStartInodeId(), inodeIdLimit);
+        long firstReissuedId =
+                maintenance.hasLossCheck() ? maintenance.getLossCheck().getStartInodeId() : inodeIdLimit;
+        for (LossCheck check : maintenance.getServerLossChecksList()) {
+            firstReissuedId = Math.min(firstReissuedId, check.getStartInodeId());
         }
+        idAllocator.addReissuedInodeIds(firstReissuedId, inodeIdLimit);
         maintenance = createMaintenanceAfterLoss().build();
         for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {
             fileEditor.restartRecovery(fileId, timeMillis);

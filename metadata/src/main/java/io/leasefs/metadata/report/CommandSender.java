@@ -18,13 +18,15 @@ public final class CommandSender {
 
     private final EventLoop loop;
     private final MetadataState state;
+    private final ServerDirectory directory;
     private final LeaderTerm term;
     private final Map<ReportStream, ReportCommand.Builder> pendingCommands = new LinkedHashMap<>();
     private final SequencedSet<ReportStream> urgentStreams = new LinkedHashSet<>();
     private boolean isClosed;
     private boolean isSuspended;
 
-    public CommandSender(EventLoop loop, MetadataState state, LeaderTerm term) {
+    public CommandSender(EventLoop loop, MetadataState state, ServerDirectory directory, LeaderTerm term) {
+        this.directory = directory;
         this.loop = loop;
         this.state = state;
         this.term = term;
@@ -71,7 +73,7 @@ public final class CommandSender {
      * thousands of servers then costs the loop no further messages.
      */
     public boolean addDeferredCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
-        if (isClosed || isSuspended || !stream.isWritable()) {
+        if (isClosed || isSuspended || directory.isSuspended(stream.getServer()) || !stream.isWritable()) {
             return false;
         }
         ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder());
@@ -89,6 +91,10 @@ public final class CommandSender {
 
     public boolean isSuspended() {
         return isSuspended;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
     }
 
     /** Drops the unsent commands and refuses all later ones. */

@@ -271,7 +271,9 @@ public final class ReplicaIndex {
         if (locations.addReplica(chunkId, version, stream.slot)) {
             return true;
         }
-        if (chunkId.chunkIndex() <= MAX_DELETED_CHUNK_INDEX && isFileDeleted(chunkId.fileId())) {
+        if (chunkId.chunkIndex() <= MAX_DELETED_CHUNK_INDEX
+                && isFileDeleted(chunkId.fileId())
+                && !state.isBeyondServerLossCheck(stream.getStorageId(), chunkId.fileId())) {
             locations.addDeletedReplica(chunkId, stream.slot);
             return true;
         }

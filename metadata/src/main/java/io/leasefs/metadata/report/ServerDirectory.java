@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
@@ -28,6 +29,7 @@ public final class ServerDirectory {
 
     private @Nullable BitSet responsiveMemberSlots;
     private @Nullable Boolean hasSeveralDomains;
+    private Set<Long> suspendedStorageIds = Set.of();
 
     public ServerDirectory(
             ChunkServerTable registrations, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
@@ -72,6 +74,16 @@ public final class ServerDirectory {
                         || server.usage.getMaxDiskAvailableBytes() >= chunkSizeBytes);
     }
 
+    /** Sets the servers that get no command and no chunk from the leader. */
+    public void setSuspendedStorageIds(Set<Long> storageIds) {
+        suspendedStorageIds = Set.copyOf(storageIds);
+        invalidateCaches();
+    }
+
+    public boolean isSuspended(ServerState server) {
+        return suspendedStorageIds.contains(server.getStorageId());
+    }
+
     /** Returns the placement policy over the responsive members that have space for a chunk. */
     public ReplicaPlacer<ServerState> getPlacer() {
         if (placer == null) {
@@ -79,6 +91,7 @@ public final class ServerDirectory {
                     .filter(server -> server.isResponsive
                             && server.isInService()
                             && !server.isInMaintenance()
+                            && !isSuspended(server)
                             && hasSpace(server))
                     .toList());
         }

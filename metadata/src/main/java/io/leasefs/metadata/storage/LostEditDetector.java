@@ -23,12 +23,14 @@ import java.util.function.ObjIntConsumer;
  * <p>Invariant: a chunk server that this leader has never heard from has its log position and its replicas from before
  * the start of the check. That is the start of this term, unless the state has a {@link LossCheck}. A leader logs one if it
  * applies edits before any chunk server has connected, and removes it before a chunk server gets a command or a chunk.
+ * A stale or new server shows no loss, so each registered server that is absent has a check of its own in
+ * {@link ServerLossCheckTracker}, which takes precedence.
  */
 final class LostEditDetector {
     private final LeaderScope scope;
     private final ObjIntConsumer<String> evidenceListener;
     private final LossCheck check;
-    private final LogPosition startPosition;
+    private final ServerLossCheckTracker serverChecks;
     private final LongSet contactedStorageIds = new LongOpenHashSet();
     private boolean isEditInFlight;
 
@@ -44,18 +46,17 @@ final class LostEditDetector {
                         .setStartIndex(scope.state().getAppliedIndex())
                         .setStartInodeId(scope.state().getIdAllocator().getNextInodeId())
                         .build();
-        startPosition = LogPosition.newBuilder()
-                .setGeneration(check.getGeneration())
-                .setIndex(check.getStartIndex())
-                .build();
+        serverChecks = new ServerLossCheckTracker(scope, check, contactedStorageIds);
         scope.commands().setSuspended(maintenance.hasLossCheck());
     }
 
     /** Keeps the start of the check for later leaders, if the log grows while no chunk server could reveal a loss. */
     void onEntryApplied() {
-        if (contactedStorageIds.isEmpty()
-                && !scope.state().getMaintenance().hasLossCheck()
-                && scope.state().getLogFormatVersion() >= LogFormat.VERSION_5) {
+        if (scope.state().getLogFormatVersion() < LogFormat.VERSION_5) {
+            return;
+        }
+        serverChecks.addAbsentServers();
+        if (contactedStorageIds.isEmpty() && !scope.state().getMaintenance().hasLossCheck()) {
             scope.commands().setSuspended(true);
             proposeCheck(check, () -> {});
         }
@@ -67,7 +68,8 @@ final class LostEditDetector {
     }
 
     /** Must not run after any evidence. */
-    void tryEndCheck(Runnable onEnded) {
+    void tryEndChecks(Runnable onEnded) {
+        serverChecks.removeContactedServers(onEnded);
         if (isCheckEnding()) {
             proposeCheck(
                     LossCheck.newBuilder().setGeneration(check.getGeneration()).build(), () -> {
@@ -95,6 +97,11 @@ final class LostEditDetector {
             return;
         }
         ServerHello hello = stream.getServer().getHello();
+        LossCheck serverCheck = serverChecks.getCheck(stream.getStorageId());
+        LogPosition startPosition = LogPosition.newBuilder()
+                .setGeneration(serverCheck.getGeneration())
+                .setIndex(serverCheck.getStartIndex())
+                .build();
         LogPosition position = stream.getSeenPosition();
         if (LogOrders.POSITION_ORDER.compare(position, startPosition) > 0) {
             evidenceListener.accept(
@@ -106,7 +113,7 @@ final class LostEditDetector {
                                     startPosition.getIndex()),
                     position.getGeneration());
         }
-        if (hello.getMaxFileId() >= check.getStartInodeId()) {
+        if (hello.getMaxFileId() >= serverCheck.getStartInodeId()) {
             reportFile(stream, hello.getMaxFileId());
         }
     }

@@ -56,8 +56,9 @@ final class PipelineAllocator {
     }
 
     private LeaseFsException createShortageError() {
-        long usableCount =
-                directory.getServers().stream().filter(ServerState::isUsable).count();
+        long usableCount = directory.getServers().stream()
+                .filter(server -> server.isUsable() && !directory.isSuspended(server))
+                .count();
         long notFullCount = directory.getServers().stream()
                 .filter(server -> server.isInService() && (directory.hasSpace(server) || !server.hasWorkingDisk()))
                 .count();

@@ -76,7 +76,7 @@ public final class StorageLeader implements ReportListener {
                 state,
                 directory,
                 replicas,
-                new CommandSender(loop, state, term),
+                new CommandSender(loop, state, directory, term),
                 context::getLeaseClockNanos,
                 context::proposeEdit);
         monitor = new ServerMonitor(scope, settings);
@@ -167,7 +167,7 @@ public final class StorageLeader implements ReportListener {
         hasConfirmation = hasConfirmation
                 || scope.directory().getServers().stream()
                         .anyMatch(server -> server.getStream().hasAcceptedTerm(scope.term()));
-        lostEdits.tryEndCheck(
+        lostEdits.tryEndChecks(
                 () -> scope.directory().getServers().forEach(server -> announcer.addStream(server.getStream())));
         boolean wasViewComplete = monitor.isViewComplete();
         monitor.checkServers();

@@ -54,7 +54,7 @@ class ChunkReconcilerTest {
         addServer(2, "rack-1", CAPACITY_BYTES, List.of(confinedFile, underReplicatedFile));
         addServer(3, "rack-1", CAPACITY_BYTES, List.of(confinedFile));
         addServer(4, "rack-2", 0, List.of());
-        var commands = new CommandSender(loop, driver.getState(), TERM);
+        var commands = new CommandSender(loop, driver.getState(), directory, TERM);
         var scope =
                 new LeaderScope(TERM, loop, driver.getState(), directory, replicas, commands, () -> 1, (_, _) -> {});
         var queue = new RepairQueue(1);
