@@ -18,8 +18,10 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,14 +225,18 @@ final class ChunkRecovery {
     }
 
     /**
-     * Returns whether the extent of {@code seal} is as durable as a committed one: each member has it, has lost its disk, or
-     * has another holder in its place. A replica that lacks the version counts, because it serves reads and repair.
+     * Returns whether the extent of {@code seal} is as durable as a committed one: three servers have it, or each member that
+     * has not lost its disk. A copy plus a lost member do not count as two, because the copy may be on that member's new
+     * disk. A replica that lacks the version counts, because it serves reads and repair.
      */
     boolean isAsDurableAsCommitted(ChunkSeal seal) {
-        long otherCount = members.stream()
-                .filter(member -> hasLostReplica(member) || holdsWithoutVersion(member, seal))
-                .count();
-        return listHolders(seal).size() + otherCount >= Protocols.REPLICA_COUNT;
+        Set<Long> holderIds = new HashSet<>();
+        listHolders(seal).forEach(holder -> holderIds.add(holder.getStorageId()));
+        members.stream()
+                .filter(member -> holdsWithoutVersion(member, seal))
+                .forEach(member -> holderIds.add(member.storageId));
+        return holderIds.size() >= Protocols.REPLICA_COUNT
+                || members.stream().allMatch(member -> holderIds.contains(member.storageId) || hasLostReplica(member));
     }
 
     private boolean hasLostReplica(Member member) {
@@ -238,10 +244,7 @@ final class ChunkRecovery {
     }
 
     private boolean holdsWithoutVersion(Member member, ChunkSeal seal) {
-        return member.answer != null
-                && member.lacksVersion()
-                && coversSeal(member.answer.getDurable(), seal)
-                && finishedCopies.stream().noneMatch(copy -> copy.stream() == member.stream);
+        return member.answer != null && member.lacksVersion() && coversSeal(member.answer.getDurable(), seal);
     }
 
     /**

@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A lease recovery leaves every acknowledged byte on as many usable replicas as it had, and never guesses a length. */
 class RecoveryDurabilityTest extends ScenarioFixture {
     private static final int PATTERN_BYTES = 32;
+    private static final int SECTOR_BYTES = 512;
 
     enum ReplicaFault {
         BIT_FLIP,
@@ -130,6 +131,28 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         pipeline.getLast().startProcess();
 
         assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(recording.getWrittenBytes(), expectedLength));
+    }
+
+    /** A copy on the new disk of a wiped member does not replace one on the member that never received the flush. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recoveredLengthSurvivesLossOfTheHeadAndOfAMemberThatWasWipedBefore(int wipedIndex) throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(1, 3));
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        network.dropMessages(APPEND.and(matchDestination(pipeline.getFirst()).negate()));
+        var _ = recording.startFlush(1000);
+        cluster.runFor(Duration.ofMillis(20));
+        recording.getClient().crashProcess();
+        pipeline.forEach(SimulatedNode::restartProcess);
+        wipeAndRestart(pipeline.get(wipedIndex));
+        runForSeconds(1);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(501_000);
+        wipeAndRestart(pipeline.getFirst());
+        wipeAndRestart(pipeline.get(wipedIndex));
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
     }
 
     @Test
@@ -411,6 +434,38 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(listAlertKinds()).contains("recovery_data_missing");
         pipeline.getFirst().crashProcess();
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
+    }
+
+    /** The page cache, less one sector, stands for the part of an unsynced write that a power loss keeps. */
+    @Test
+    @ExpectedFailure("A recovery waits for an operator if the only remaining replica has a hole in an unsynced write")
+    void recoversOnlyReplicaWhoseUnsyncedWriteWasStoredOutOfOrder() throws IOException {
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        SimulatedChunkServer head = pipeline.getFirst();
+        network.dropMessages(APPEND.and(matchDestination(head).negate()));
+        getDisk(head).setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
+        var _ = recording.startFlush(250_000);
+        byte[] holeBytes = getPattern(recording, 30_000);
+        getDisk(head).observeOperations(operation -> {
+            if (operation.type() == SimulatedDisk.Operation.Type.SYNC_FILE
+                    && findStoredBytes(head, holeBytes).isPresent()) {
+                head.crashProcess();
+            }
+        });
+        cluster.runFor(Duration.ofMillis(40));
+        zeroSector(head, holeBytes);
+        recording.getClient().crashProcess();
+        head.startProcess();
+        pipeline.subList(1, 3).forEach(RecoveryDurabilityTest::wipeAndRestart);
+
+        CompletableFuture<Long> recovery = startRecovery();
+        runForSeconds(15);
+        List<String> alertKinds = listAlertKinds();
+        boolean isRecovered = recovery.isDone();
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(isRecovered).as("recovery ended; alerts: %s", alertKinds).isTrue();
     }
 
     @Test
@@ -701,6 +756,19 @@ class RecoveryDurabilityTest extends ScenarioFixture {
             int position = Bytes.indexOf(disk.readFile(path), pattern);
             if (position >= 0) {
                 disk.flipBit(path, position + distance);
+            }
+        }
+    }
+
+    /** Overwrites the sector in which each stored copy of {@code pattern} starts with zeros. */
+    private static void zeroSector(SimulatedChunkServer server, byte[] pattern) throws IOException {
+        SimulatedDisk disk = findDisk(server, pattern);
+        for (String path : disk.listFileSizes().keySet()) {
+            int position = Bytes.indexOf(disk.readFile(path), pattern);
+            if (position >= 0) {
+                try (var file = disk.mountDisk().openFile(path)) {
+                    file.writeBytes(position - position % SECTOR_BYTES, ByteBuffer.allocate(SECTOR_BYTES));
+                }
             }
         }
     }
