@@ -29,8 +29,11 @@ final class ContinuationCheck {
     /** The parsers take a larger fragment or cluster for damage. */
     private static final long MAX_UNDECIDED_BYTES = 256 << 20;
 
-    /** A frame can contain text, but its other bytes follow within this time. */
+    /** Text that contradicts the stored sizes can be part of a frame after a gap, so it waits this long for other bytes. */
     private static final long TEXT_TIMEOUT_MILLIS = 2000;
+
+    /** Compressed frames contain shorter text by chance. */
+    private static final int MIN_SIGNIFICANT_TEXT_BYTES = 256;
 
     private static final int TEXT_READ_BYTES = 4096;
     private static final String TEXT_CONTROL_CHARACTERS = "\b\t\n\f\r\033";
@@ -98,10 +101,19 @@ final class ContinuationCheck {
         long endOffset = log.getEndOffset();
         boolean isFinal = isSpoolFull || hasInputEnded || endOffset - restartOffset > MAX_UNDECIDED_BYTES;
         if (hasLineBreak && textEndOffset >= (entryPoint == null ? endOffset : entryPoint.offset())) {
-            if (entryPoint == null && !isFinal && nowMillis - startMillis < TEXT_TIMEOUT_MILLIS) {
-                return null;
+            boolean isSignificant = textEndOffset - restartOffset >= MIN_SIGNIFICANT_TEXT_BYTES;
+            boolean fitsStoredSizes =
+                    !isRefuted && (isStreamStart ? hasStreamStartAtBoundary() : verifier.getBoundary() == endOffset);
+            if (fitsStoredSizes && (!isSignificant || isStreamStart || hasInputEnded)) {
+                return Decision.CONTINUATION;
             }
-            if (entryPoint == null || isStreamStart) {
+            if (entryPoint == null && !isFinal) {
+                // A stream can pause at any offset, so the timeout alone proves nothing.
+                return !followsGap && verifier.isRefuted() && nowMillis - startMillis >= TEXT_TIMEOUT_MILLIS
+                        ? Decision.createNewStream(restartOffset)
+                        : null;
+            }
+            if (isStreamStart || (entryPoint == null && (hasInputEnded || isSignificant))) {
                 return Decision.createNewStream(restartOffset);
             }
         }
@@ -122,6 +134,14 @@ final class ContinuationCheck {
                 ? Decision.createNewStream(restartOffset)
                 : new Decision(
                         searcher.createPosition(hasInputEnded ? endOffset : searcher.getBoundary(), searchStart));
+    }
+
+    /** Returns whether {@code verifier} has found the start of another stream directly after a complete fragment or cluster. */
+    private boolean hasStreamStartAtBoundary() {
+        return verifier.drainEntryPoints().stream()
+                .filter(EntryPoint::isStreamStart)
+                .limit(1)
+                .anyMatch(start -> start.offset() > restartOffset && start.previousEndOffset() == start.offset());
     }
 
     /** Advances {@code textEndOffset} to the first byte that text lacks, or to the end of the log. */

@@ -63,11 +63,15 @@ final class FlushSchedule {
         return nowMillis - lastFlushMillis >= settings.interval().toMillis() * 9 / 10;
     }
 
-    /** Returns whether a flush that is due may be at the last boundary instead of the last entry point. */
-    boolean mayFlushAtBoundary(ContainerFormat format, long nowMillis) {
+    /**
+     * Returns whether a flush that is due may be at the last boundary instead of the last entry point.
+     *
+     * @param hasMultiFragmentGroup also covers fragments that arrive in one read, which {@link #recordInput} counts as one
+     */
+    boolean mayFlushAtBoundary(ContainerFormat format, boolean hasMultiFragmentGroup, long nowMillis) {
         return settings.mayFlushBetweenKeyFrames()
                 || isKeyFrameOverdue(nowMillis)
-                || !isKeyFrameAwaited(format, nowMillis);
+                || !isKeyFrameAwaited(format, hasMultiFragmentGroup, nowMillis);
     }
 
     boolean isKeyFrameOverdue(long nowMillis) {
@@ -80,12 +84,12 @@ final class FlushSchedule {
     }
 
     /** Returns false if the last boundary will be an entry point, or if no input arrives. */
-    private boolean isKeyFrameAwaited(ContainerFormat format, long nowMillis) {
+    private boolean isKeyFrameAwaited(ContainerFormat format, boolean hasMultiFragmentGroup, long nowMillis) {
         return !isInputIdle(nowMillis)
                 && switch (format) {
                     case UNSTRUCTURED -> false;
                     case MPEG_TS, MATROSKA -> true;
-                    case FRAGMENTED_MP4 -> !isBoundaryEntryPoint();
+                    case FRAGMENTED_MP4 -> hasMultiFragmentGroup || !isBoundaryEntryPoint();
                 };
     }
 

@@ -20,6 +20,9 @@ final class SegmentScanner implements SplitListener {
     private static final int MAX_GROUP_FRAME_COUNT = 1024;
     private static final int MIN_VERIFIED_ID_BYTES = 4;
 
+    /** A {@code moof} box and a {@code mdat} box. */
+    private static final int ELEMENTS_PER_FRAGMENT = 2;
+
     private final BoundaryScanner scanner = new BoundaryScanner(this);
     private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
     private final long streamStartOffset;
@@ -30,6 +33,8 @@ final class SegmentScanner implements SplitListener {
     private long verificationStartOffset = Long.MAX_VALUE;
     private int verifiedIdBytes;
     private boolean isRefuted;
+    private long groupElementCount;
+    private long previousGroupElementCount;
 
     SegmentScanner(SegmentRecord segment) {
         streamStartOffset = segment.getStreamStartOffset();
@@ -153,6 +158,11 @@ final class SegmentScanner implements SplitListener {
         };
     }
 
+    /** Returns whether the current or the previous group of pictures of MP4 has more than one fragment. */
+    boolean hasMultiFragmentGroup() {
+        return Math.max(groupElementCount, previousGroupElementCount) > ELEMENTS_PER_FRAGMENT;
+    }
+
     ContainerFormat getFormat() {
         return scanner.getFormat();
     }
@@ -175,10 +185,13 @@ final class SegmentScanner implements SplitListener {
     @Override
     public void addEntryPoint(EntryPoint entryPoint) {
         entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
+        previousGroupElementCount = groupElementCount;
+        groupElementCount = 0;
     }
 
     @Override
     public void addMediaElement(long streamOffset, int idBytes) {
+        groupElementCount++;
         if (streamStartOffset + streamOffset >= verificationStartOffset && !isRefuted && !isConfirmed()) {
             verifiedIdBytes += idBytes;
         }

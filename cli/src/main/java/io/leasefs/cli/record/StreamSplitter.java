@@ -118,7 +118,8 @@ final class StreamSplitter {
         } else if (live != null
                 && !live.segment.record.getIsRemainder()
                 && (schedule.isFlushDue(nowMillis) || spool.isFullWithoutBacklog())) {
-            long offset = schedule.mayFlushAtBoundary(live.scanner.getFormat(), nowMillis)
+            long offset = schedule.mayFlushAtBoundary(
+                            live.scanner.getFormat(), live.scanner.hasMultiFragmentGroup(), nowMillis)
                     ? live.scanner.getBoundary()
                     : live.entryBoundary;
             if (offset > live.lastTargetOffset) {

@@ -132,10 +132,10 @@ class ContinuationCheckTest extends SimulatedRecorder {
 
     @ParameterizedTest
     @ValueSource(strings = {ABSOLUTE_MP4, MATROSKA})
-    void flushesTextAfterRestartToItsOwnFile(String format) throws Exception {
+    void flushesTextThatExceedsCutElementToItsOwnFile(String format) throws Exception {
         addSteps(getClip(format), 0, CRASH_STEP);
         restartRecorder();
-        ByteString text = ByteString.copyFromUtf8("line of text\n");
+        ByteString text = ByteString.copyFromUtf8("line of text\n".repeat(5000));
         splitter.addBytes(text.asReadOnlyByteBuffer());
         nowMillis += 2000;
         splitter.runTimers();
@@ -143,6 +143,66 @@ class ContinuationCheckTest extends SimulatedRecorder {
 
         assertThat(filesById.remove(lastFileId)).isEqualTo(text);
         assertThat(decodeAllFiles()).hasSizeBetween(50, CRASH_STEP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ABSOLUTE_MP4, MATROSKA})
+    void storesShortTextInItsOwnFileAtEndOfInput(String format) throws Exception {
+        addSteps(getClip(format), 0, CRASH_STEP);
+        restartRecorder();
+        ByteString text = ByteString.copyFromUtf8("line of text\n");
+        addBytesAndPause(text);
+        finishRecording();
+
+        assertThat(filesById.remove(lastFileId)).isEqualTo(text);
+        assertThat(decodeAllFiles()).hasSizeBetween(50, CRASH_STEP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ABSOLUTE_MP4, MATROSKA, MATROSKA + " -live 1"})
+    void continuesStreamThatPausesAfterLineFeed(String format) throws Exception {
+        ByteString clip = ByteString.copyFrom(getClip(format));
+        int offset = 0;
+        for (int index = 0; index < clip.size(); index++) {
+            if (clip.byteAt(index) == '\n' && index - offset > clip.size() / 7) {
+                splitter.addBytes(clip.substring(offset, index).asReadOnlyByteBuffer());
+                restartRecorder();
+                offset = index + 1;
+                addBytesAndPause(clip.substring(index, offset));
+            }
+        }
+        splitter.addBytes(clip.substring(offset).asReadOnlyByteBuffer());
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ABSOLUTE_MP4, MATROSKA})
+    void keepsHeaderIfStreamPausesAfterGapAndLineFeed(String format) throws Exception {
+        byte[] clip = getClip(format);
+        addSteps(clip, 0, CRASH_STEP);
+        flipBit(spool.getLog().getEndOffset() - 6000);
+        restartRecorder();
+        addBytesAndPause(ByteString.copyFromUtf8("\n"));
+        addSteps(clip, CRASH_STEP, STEP_COUNT);
+        finishRecording();
+
+        assertFramesAroundGap(clip, 50, 75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushesFragmentWhoseLastBytesAreText(boolean restartsEncoder) throws Exception {
+        byte[] clip = getClip(Clips.FRAGMENTED_MP4);
+        ByteString tail = ByteString.copyFromUtf8("text\n");
+        ByteString head = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2) - tail.size());
+        splitter.addBytes(head.asReadOnlyByteBuffer());
+        restartRecorder();
+        addBytesAndPause(restartsEncoder ? tail.concat(head) : tail);
+        uploadSpool();
+
+        assertThat(filesById.get(1L)).isEqualTo(head.concat(tail));
     }
 
     @ParameterizedTest
@@ -228,6 +288,12 @@ class ContinuationCheckTest extends SimulatedRecorder {
         for (int step = firstStep; step < endStep; step++) {
             addStep(clip, step);
         }
+    }
+
+    private void addBytesAndPause(ByteString bytes) throws IOException {
+        splitter.addBytes(bytes.asReadOnlyByteBuffer());
+        nowMillis += 3000;
+        splitter.runTimers();
     }
 
     private void assertFramesAroundGap(byte[] clip, int firstLostIndex, int firstKeptIndex) throws Exception {

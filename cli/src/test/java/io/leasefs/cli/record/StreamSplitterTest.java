@@ -153,6 +153,28 @@ class StreamSplitterTest extends SimulatedRecorder {
                 .hasSizeLessThan(STEP_COUNT + 2 * 18);
     }
 
+    /** Each read has a video and an audio fragment, in the order that {@code firstReadFragmentCount} determines. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void repeatsNoFrameAfterCrashIfEachTrackHasItsOwnFragments(int firstReadFragmentCount) throws Exception {
+        byte[] clip = Clips.encodeClip(
+                CLIP_SECONDS, H264_AND_AAC + " -f mp4 -movflags frag_keyframe+separate_moof+empty_moov");
+        int crashOffset = Clips.findFragment(clip, 11) + 200;
+        int offset = 0;
+        for (int index = firstReadFragmentCount; offset < crashOffset; index += 2) {
+            int endOffset = Math.min(Clips.findFragment(clip, index), crashOffset);
+            nowMillis += 1000;
+            splitter.addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
+            uploadSpool();
+            offset = endOffset;
+        }
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
     @Test
     void removesIndexOfWholeStreamFromLastFile() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + FRAGMENTED_MP4);
