@@ -8,6 +8,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SessionGrant;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 public final class Session {
     private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
     private static final int MAX_QUEUED_EDIT_COUNT = 1 << 18;
+    private static final int MAX_IDLE_RESPONSE_COUNT = 64;
 
     /** Completes after the expiry, once every pending edit is answered or a renewal interval has passed. */
     final CompletableFuture<Void> drainResult = new CompletableFuture<>();
@@ -45,6 +47,10 @@ public final class Session {
 
     private long lastRequestId;
     private long requestIdAtLastRenewal;
+
+    /** The leader keeps the responses from this request id on. */
+    private long firstRecordedRequestId = 1;
+
     private EventLoop.Timer renewalTimer;
     private boolean hasAddedChunks;
     private boolean isAdmitting;
@@ -169,6 +175,7 @@ public final class Session {
         hasAddedChunks |= call.request.getEdit().hasAddChunks();
         long requestId = ++lastRequestId;
         pendingRequestIds.add(requestId);
+        firstRecordedRequestId = getLowestPendingId();
         call.request
                 .setToken(token.revealBytes())
                 .getEditBuilder()
@@ -199,6 +206,19 @@ public final class Session {
         if (isExpired && pendingRequestIds.isEmpty()) {
             scheduleDrainResult(0);
         }
+        if (!isExpired
+                && !isClosed
+                && pendingRequestIds.isEmpty()
+                && lastRequestId - firstRecordedRequestId >= MAX_IDLE_RESPONSE_COUNT) {
+            releaseResponses();
+        }
+    }
+
+    /** Only a later edit releases recorded responses, so this sends one without effect: it abandons the lease of no file. */
+    private void releaseResponses() {
+        MetadataRequest.Builder request = MetadataRequest.newBuilder();
+        request.getEditBuilder().setAbandon(FileLease.getDefaultInstance());
+        sendEdit(new MetadataCall(request, MetadataCall.NO_TIMEOUT, new CompletableFuture<>()));
     }
 
     private void scheduleDrainResult(long delayNanos) {

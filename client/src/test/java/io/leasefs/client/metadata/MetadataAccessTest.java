@@ -42,6 +42,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -457,6 +458,28 @@ class MetadataAccessTest extends SimulatedClientFixture {
         cluster.waitForResult(second);
 
         assertThat(lagCounts).endsWith(0L);
+    }
+
+    /** They would count against the limit of the client's token for as long as the client stays idle. */
+    @Test
+    void idleClientReleasesTheResponsesOfItsLastBurst() throws IOException {
+        AsyncClient client = writerClient.getAsyncClient();
+        cluster.waitForResult(client.createDirectory("/session", false));
+        var recordedCounts = new ArrayList<Long>();
+        cluster.observeEdits((edit, response) -> {
+            if (edit.hasClientEdit()) {
+                recordedCounts.add(edit.getClientEdit().getRequestId()
+                        - edit.getClientEdit().getLowestPendingRequestId()
+                        + 1);
+            }
+        });
+
+        cluster.waitForResult(CompletableFuture.allOf(IntStream.range(0, 200)
+                .mapToObj(index -> client.createDirectory("/session/" + index, false))
+                .toArray(CompletableFuture[]::new)));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(recordedCounts).hasSize(201).endsWith(200L, 1L);
     }
 
     private void loseNextEditReply(boolean hasFailover) {
