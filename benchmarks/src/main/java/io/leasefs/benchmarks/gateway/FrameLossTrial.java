@@ -37,8 +37,9 @@ public final class FrameLossTrial implements AutoCloseable {
 
     /** The options of the recipe for hourly files in docs/recipes.md. */
     private static final String FIFO_OPTIONS =
-            "-map 0 -f fifo -fifo_format segment -attempt_recovery 1 -recover_any_error 1"
-                    + " -recovery_wait_time 0.1 -queue_size 10000 -format_opts segment_time=3600:segment_atclocktime=1:strftime=1";
+            "-map 0 -bsf:v h264_mp4toannexb -f fifo -fifo_format segment -queue_size 10000"
+                    + " -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 0.1 -max_recovery_attempts 3000"
+                    + " -format_opts segment_time=3600:segment_atclocktime=1:strftime=1";
 
     /** The uploading program. */
     public enum Client {

@@ -133,10 +133,13 @@ class RecipeTest {
                 .isPositive();
     }
 
+    /** Matroska stores H.264 with length prefixes, as MP4 and RTMP do, and NUT with start codes. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void hourlyRecordingContinuesOnAnotherGateway(boolean isKilled) throws Exception {
-        recipes.variables.put("CAMERA", "-re -i " + clip);
+    @CsvSource({"false,nut", "true,nut", "true,mkv"})
+    void hourlyRecordingContinuesOnAnotherGateway(boolean isKilled, String extension) throws Exception {
+        Path source = directory.resolve("source." + extension);
+        Ffmpeg.runCommand("-i " + clip + " -c copy " + source).assertSuccess();
+        recipes.variables.put("CAMERA", "-re -i " + source);
         recipes.startProxy();
         RunningCommand ffmpeg = recipes.startRecipe("With plain ffmpeg");
         waitUntil("the recording grows", () -> listRecordings().stream().anyMatch(file -> file.length() > 0));
