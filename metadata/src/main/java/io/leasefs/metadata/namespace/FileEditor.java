@@ -70,7 +70,7 @@ public final class FileEditor {
                 "",
                 timeMillis,
                 namespace.getExpiryClockMillis(),
-                idAllocator.getEpochAfter(0),
+                getGrantEpoch(0, timeMillis),
                 0,
                 0,
                 SealedExtents.EMPTY,
@@ -86,7 +86,7 @@ public final class FileEditor {
         return createGrant(file);
     }
 
-    LeaseGrant appendFile(long sessionId, FilePath path) throws LeaseFsException {
+    LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis) throws LeaseFsException {
         FileInode file = namespace.resolveFile(path);
         if (namespace.getLogFormatVersion() >= LogFormat.VERSION_5) {
             // A caller that gets LEASE_HELD may fence the writer, which is in vain under a hold.
@@ -96,12 +96,21 @@ public final class FileEditor {
             throw LeaseFsException.create(
                     LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");
         }
-        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null));
+        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null), timeMillis);
     }
 
-    LeaseGrant grantLease(FileInode closedFile, Lease lease) throws LeaseFsException {
+    LeaseGrant grantLease(FileInode closedFile, Lease lease, long timeMillis) throws LeaseFsException {
         namespace.getHolds().checkNotHeld(closedFile);
-        return createGrant(startEpoch(closedFile, lease));
+        FileInode file =
+                closedFile.withLease(getGrantEpoch(closedFile.epoch(), timeMillis), closedFile.chunkCount(), lease);
+        namespace.putFile(file);
+        return createGrant(file);
+    }
+
+    private long getGrantEpoch(long previousEpoch, long timeMillis) {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+                ? idAllocator.getEpochAfter(previousEpoch, timeMillis)
+                : idAllocator.getEpochAfter(previousEpoch);
     }
 
     void addChunks(long sessionId, AddChunks request) throws LeaseFsException {

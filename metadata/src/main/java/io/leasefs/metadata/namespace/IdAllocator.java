@@ -13,6 +13,9 @@ public final class IdAllocator {
 
     private static final int ID_GENERATION_SHIFT = 48;
 
+    /** Leaves room for 2^28 further epochs of a file within its generation. */
+    private static final long MAX_EPOCH_SECONDS = 0xF000_0000L;
+
     private int generation;
     private long nextInodeId;
     private long nextSessionId;
@@ -91,6 +94,15 @@ public final class IdAllocator {
 
     long getEpochAfter(long epoch) {
         return Math.max(epoch + 1, (long) generation << ChunkVersions.GENERATION_SHIFT);
+    }
+
+    /**
+     * Returns an epoch that is at least {@code timeMillis} in seconds. Until a loss of edits is detected, the log can issue
+     * the lost file ids and chunk indexes again in the same generation. The time then keeps their versions apart.
+     */
+    long getEpochAfter(long epoch, long timeMillis) {
+        long seconds = Math.clamp(timeMillis / 1000, 0, MAX_EPOCH_SECONDS);
+        return Math.max(epoch + 1, ((long) generation << ChunkVersions.GENERATION_SHIFT) + seconds);
     }
 
     /** Returns false, without a change, unless {@code newGeneration} is higher and within the limit. */

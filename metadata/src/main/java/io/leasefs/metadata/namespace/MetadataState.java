@@ -374,7 +374,8 @@ public final class MetadataState {
             }
             case APPEND_PATH -> {
                 return createResponse(EditResult.newBuilder()
-                        .setLease(fileEditor.appendFile(sessionId, FilePath.parse(request.getAppendPath()))));
+                        .setLease(
+                                fileEditor.appendFile(sessionId, FilePath.parse(request.getAppendPath()), timeMillis)));
             }
             case RECOVER_PATH -> {
                 return createResponse(EditResult.newBuilder()
@@ -390,7 +391,7 @@ public final class MetadataState {
             }
             case RESUME_UPLOAD -> {
                 return createResponse(EditResult.newBuilder()
-                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload())));
+                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload(), timeMillis)));
             }
             case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
             case MAKE_DIRECTORY ->
