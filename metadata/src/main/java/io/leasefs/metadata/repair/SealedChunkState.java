@@ -72,6 +72,8 @@ final class SealedChunkState {
             boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
             if (getEpochGeneration(replica.getVersion()) != generation
                     || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)
+                    || (PartialReplicas.predatesChunk(replica, version)
+                            && replica.report().getDurable().getEndOffset() > 0)
                     || (!mayBeCurrent && mayHoldUnlistedBytes(replica))) {
                 unknownReplicas.add(replica);
             } else if (!mayBeCurrent) {

@@ -1,0 +1,16 @@
+# A file with a reissued id read as the lost file
+
+**Found by** an independent, model-run test of the operator's tools. All metadata servers started from old directories, and only stale chunk servers were
+connected, so a new file got a lost file's id. After `accept-metadata-loss`, `cat` printed the lost file's bytes, and true replicas were deleted as surplus.
+
+**Cause.** Both files had the same id, chunk indexes and first epoch, which is all that identifies a sealed replica. Two appends to one file collided likewise.
+
+**Fix.** In log version 5, a grant raises the epoch to at least the entry's time in seconds. The lost file's sealed replicas then have another version, and
+are kept as unknown ones. So is an unsealed one from before the lease of its chunk, which is also no source of a read or a copy any more.
+
+**Cost.** 32 bytes of heap for each file with a sealed chunk, and about 10 bytes in an image.
+
+**Limit.** The epochs can still be equal if the wall clock was set back to the second of the lost grant, or while the log has an earlier version. A lost replica
+at an index where the new file has an empty chunk is deleted; the operator has accepted its loss.
+
+**Test.** `ReissuedIdTest`. Without the first part of the fix both cases fail, and without the second the one with an open lost file.
