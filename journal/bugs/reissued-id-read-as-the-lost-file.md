@@ -8,7 +8,7 @@ connected, so a new file got a lost file's id. After `accept-metadata-loss`, `ca
 **Fix.** In log version 5, a grant raises the epoch to at least the entry's time in seconds. The lost file's sealed replicas then have another version, and
 are kept as unknown ones. So is an unsealed one from before the lease of its chunk, which is also no source of a read or a copy any more.
 
-**Cost.** 32 bytes of heap for each file with a sealed chunk, and about 10 bytes in an image.
+**Cost.** By calculation, about 10 bytes per file in an image, and 32 bytes of heap after its load, because files no longer share one array of versions.
 
 **Limit.** The epochs can still be equal if the wall clock was set back to the second of the lost grant, or while the log has an earlier version. A lost replica
 at an index where the new file has an empty chunk is deleted; the operator has accepted its loss.
