@@ -25,6 +25,7 @@ final class ShortageEstimator {
     private @Nullable ClusterSpace previousSpace;
     private long previousClockMillis;
     private double consumedBytesPerMilli;
+    private boolean wasNearlyFull;
 
     ShortageEstimator(Supplier<@Nullable ClusterSpace> spaceSupplier, long chunkSizeBytes) {
         this.spaceSupplier = spaceSupplier;
@@ -38,26 +39,44 @@ final class ShortageEstimator {
             return 0;
         }
         updateConsumptionRate(space, clockMillis);
-        double minHeadroomBytes = (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * space.serverCount());
-        double headroomBytes = Math.max(minHeadroomBytes, space.capacityBytes() * MIN_HEADROOM_FRACTION);
-        if (space.availableBytes() >= headroomBytes && space.writableServerCount() >= Protocols.REPLICA_COUNT) {
+        boolean isFirstRound = !wasNearlyFull;
+        wasNearlyFull = isNearlyFull(space);
+        // No eviction changes the report of a server that cannot delete replicas. If that report alone could start
+        // further rounds, they would purge the whole trash.
+        if (!wasNearlyFull || !(isFirstRound || isNearlyFull(space.getDeletingSpace()))) {
             return 0;
         }
         // Chunk servers report freed space with a delay. If a round purged the whole deficit, the next round would see
         // the same deficit and purge it again.
         return (long) (Math.max(
-                        minHeadroomBytes,
+                        computeMinHeadroomBytes(space),
                         Math.min(space.capacityBytes() * MAX_ROUND_FRACTION, consumedBytesPerMilli * ROUND_MILLIS))
                 / Protocols.REPLICA_COUNT);
     }
 
+    private boolean isNearlyFull(ClusterSpace space) {
+        double headroomBytes = Math.max(computeMinHeadroomBytes(space), space.capacityBytes() * MIN_HEADROOM_FRACTION);
+        return space.availableBytes() < headroomBytes
+                || space.writableServerCount() < Math.min(space.serverCount(), Protocols.REPLICA_COUNT);
+    }
+
+    private double computeMinHeadroomBytes(ClusterSpace space) {
+        return (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * space.serverCount());
+    }
+
     private void updateConsumptionRate(ClusterSpace space, long clockMillis) {
-        // The space that disappears with a lost server or disk does not count toward the rate of consumption.
-        if (previousSpace != null && space.capacityBytes() >= previousSpace.capacityBytes()) {
+        if (previousSpace != null) {
             double elapsedMillis = (double) (clockMillis - previousClockMillis);
-            consumedBytesPerMilli = Math.max(
-                    (previousSpace.availableBytes() - space.availableBytes()) / elapsedMillis,
-                    consumedBytesPerMilli * StrictMath.exp(-elapsedMillis / RATE_DECAY_MILLIS));
+            consumedBytesPerMilli *= StrictMath.exp(-elapsedMillis / RATE_DECAY_MILLIS);
+            // The space that disappears with a lost server or disk does not count toward the rate of consumption. Nor
+            // does the first report after a silence, which covers a longer time than elapsedMillis.
+            if (space.capacityBytes() >= previousSpace.capacityBytes()
+                    && space.getDeletingSpace().serverCount()
+                            <= previousSpace.getDeletingSpace().serverCount()) {
+                consumedBytesPerMilli = Math.max(
+                        consumedBytesPerMilli,
+                        (previousSpace.availableBytes() - space.availableBytes()) / elapsedMillis);
+            }
         }
         previousSpace = space;
         previousClockMillis = clockMillis;

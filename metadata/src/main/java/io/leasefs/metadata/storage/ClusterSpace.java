@@ -6,6 +6,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +14,30 @@ import org.jspecify.annotations.Nullable;
  * does not count, because no deletion gives it space.
  *
  * @param writableServerCount the servers that have room for two chunks
+ * @param deletingSpace the space of the servers that can delete replicas now, or null if all of them can
  */
-public record ClusterSpace(int serverCount, int writableServerCount, double availableBytes, double capacityBytes) {
+public record ClusterSpace(
+        int serverCount,
+        int writableServerCount,
+        double availableBytes,
+        double capacityBytes,
+        @Nullable ClusterSpace deletingSpace) {
     /** For this long an offline disk is neither empty nor full. It is well below the time for which a flush waits. */
     private static final long DISK_OUTAGE_GRACE_NANOS = 20_000_000_000L;
+
+    public ClusterSpace(int serverCount, int writableServerCount, double availableBytes, double capacityBytes) {
+        this(serverCount, writableServerCount, availableBytes, capacityBytes, null);
+    }
+
+    /** Returns the space of the servers whose next reports can show the effect of an eviction. */
+    public ClusterSpace getDeletingSpace() {
+        return deletingSpace == null ? this : deletingSpace;
+    }
 
     /** Returns null while a server has not reported to this metadata server, or has a disk that just went offline. */
     static @Nullable ClusterSpace measureSpace(
             ChunkServerTable registrations, ServerDirectory directory, long chunkSizeBytes) {
-        var usages = new ArrayList<ServerUsage>();
-        int writableCount = 0;
+        var servers = new ArrayList<ServerState>();
         for (ChunkServerRecord registration : registrations.getServers()) {
             if (ChunkServerTable.isInService(registration)) {
                 ServerState server = directory.findServer(registration.getStorageId());
@@ -33,22 +48,45 @@ public record ClusterSpace(int serverCount, int writableServerCount, double avai
                     return null;
                 }
                 if (server.getUsage().getCapacityBytes() > 0) {
-                    usages.add(server.getUsage());
-                    writableCount +=
-                            directory.hasSpace(server) && server.getUsage().getAvailableBytes() >= 2 * chunkSizeBytes
-                                    ? 1
-                                    : 0;
+                    servers.add(server);
                 }
             }
         }
-        return new ClusterSpace(
-                usages.size(),
-                writableCount,
-                usages.stream()
-                        .mapToDouble(usage -> (double) usage.getAvailableBytes())
-                        .sum(),
-                usages.stream()
-                        .mapToDouble(usage -> (double) usage.getCapacityBytes())
-                        .sum());
+        List<ServerState> deletingServers = servers.stream()
+                .filter(server -> canDeleteReplicas(server, directory))
+                .toList();
+        return sumSpace(
+                servers,
+                directory,
+                chunkSizeBytes,
+                deletingServers.size() == servers.size()
+                        ? null
+                        : sumSpace(deletingServers, directory, chunkSizeBytes, null));
+    }
+
+    private static boolean canDeleteReplicas(ServerState server, ServerDirectory directory) {
+        ServerUsage usage = server.getUsage();
+        // is_hung covers only the disks that have space, so a full server never sets it.
+        boolean isHung = usage.getIsHung() || (usage.getAvailableBytes() == 0 && usage.getHungDisksCount() > 0);
+        return server.isResponsive() && !directory.isSuspended(server) && !isHung;
+    }
+
+    private static ClusterSpace sumSpace(
+            List<ServerState> servers,
+            ServerDirectory directory,
+            long chunkSizeBytes,
+            @Nullable ClusterSpace deletingSpace) {
+        int writableCount = 0;
+        double availableBytes = 0;
+        double capacityBytes = 0;
+        for (ServerState server : servers) {
+            ServerUsage usage = server.getUsage();
+            if (directory.hasSpace(server) && usage.getAvailableBytes() >= 2 * chunkSizeBytes) {
+                writableCount++;
+            }
+            availableBytes += (double) usage.getAvailableBytes();
+            capacityBytes += (double) usage.getCapacityBytes();
+        }
+        return new ClusterSpace(servers.size(), writableCount, availableBytes, capacityBytes, deletingSpace);
     }
 }

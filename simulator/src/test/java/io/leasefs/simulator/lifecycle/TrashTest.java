@@ -9,6 +9,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trash, through the client of a simulated cluster. */
 final class TrashTest extends LifecycleFixture {
+    private static final int CHUNK_SIZE_BYTES = 64 << 10;
+
     @Test
     void restoresDeletedTreeAfterPowerLossOfAllServers() throws IOException {
         byte[] bytes = writeFile("/cameras/door/1.ts");
@@ -293,6 +296,91 @@ final class TrashTest extends LifecycleFixture {
         cluster.getChunkServers().getLast().startProcess();
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(listTrash("/")).isEmpty();
+    }
+
+    @Test
+    void stopsEvictingWhileTheOnlyFullServerOfThreeIsSilent() throws IOException {
+        for (SimulatedChunkServer server : cluster.getChunkServers().subList(3, 6)) {
+            server.crashProcess();
+            cluster.runFor(Duration.ofSeconds(45));
+        }
+        writeOldFiles();
+        limitDiskCapacity(cluster.getChunkServers().subList(0, 1), 30 << 20);
+        cluster.isolateNode(cluster.getChunkServers().getFirst());
+
+        deleteOldFiles();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(listTrash("/")).hasSize(29);
+    }
+
+    @Test
+    void stopsEvictingWhileAllServersAreSilent() throws IOException {
+        fillClusterToEvictionThreshold();
+        cluster.getChunkServers().forEach(cluster::isolateNode);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        deleteOldFiles();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(listTrash("/")).hasSize(29);
+    }
+
+    @Test
+    void stopsEvictingWhileAllDisksAreHung() throws IOException {
+        fillClusterToEvictionThreshold();
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.getDisks().forEach(disk -> disk.stallFor(Duration.ofSeconds(40)));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+
+        deleteOldFiles();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(listTrash("/")).hasSize(29);
+    }
+
+    @Test
+    void evictsForARecordingWhileOneServerIsSilent() throws IOException {
+        fillClusterToEvictionThreshold();
+        cluster.isolateNode(cluster.getChunkServers().getFirst());
+        deleteOldFiles();
+
+        SimulatedClient.BlockingWriter writer = client.createFile("/live");
+        for (int index = 0; index < 128; index++) {
+            writer.writeAndFlush(cluster.generateBytes(64 << 10));
+        }
+
+        assertThat(listTrash("/")).hasSizeBetween(1, 24);
+    }
+
+    private void fillClusterToEvictionThreshold() throws IOException {
+        limitDiskCapacity(cluster.getChunkServers(), 24 << 20);
+        writeOldFiles();
+        for (int index = 0; getAvailableBytes() >= 6 * 7 * CHUNK_SIZE_BYTES; index++) {
+            client.writeFile("/kept/" + index, cluster.generateBytes(CHUNK_SIZE_BYTES));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        // The rate of consumption decays, so that a round of evictions has its minimum size.
+        cluster.runFor(Duration.ofMinutes(1));
+    }
+
+    private void writeOldFiles() throws IOException {
+        for (int index = 0; index < 30; index++) {
+            client.writeFile("/old/" + index, cluster.generateBytes(1 << 20));
+        }
+    }
+
+    private void deleteOldFiles() throws IOException {
+        for (int index = 0; index < 30; index++) {
+            deletePath("/old/" + index);
+        }
+    }
+
+    private long getAvailableBytes() throws IOException {
+        return cluster.waitForResult(asyncClient.getClusterStatus()).getStorage().getServersList().stream()
+                .mapToLong(ChunkServerStatus::getAvailableBytes)
+                .sum();
     }
 
     private void limitDiskCapacity(List<SimulatedChunkServer> servers, int capacityBytes) {
