@@ -12,8 +12,8 @@ compare with that. No chunk server gets a command or a chunk until the check is 
 generation keeps the ids since the check as a range, whose replicas are kept as unknown ones.
 
 **Cost.** One edit and two image fields in log version 5; an earlier version has no check. After edits without any chunk server, writes and
-commands wait for one more edit. If a file in a reissued range is later written and deleted, its replicas stay until
-`delete-unknown-replicas`, which sees them after the leader's next restart.
+commands wait for one more edit. For the replicas of a deleted file in a reissued range, see
+[reissued-ids-leaked-replicas.md](reissued-ids-leaked-replicas.md).
 
 **Limit.** A chunk server that knew nothing of the lost edits ended the check; see
 [stale-server-ended-loss-check.md](stale-server-ended-loss-check.md).

@@ -12,8 +12,8 @@ that server connects without evidence or loses its registration. Until then that
 cannot cause a false alert. The reissued range begins at the oldest check.
 
 **Cost.** One edit and one image field in log version 5. A server that was absent at the start of a term is used about 100 ms and one edit
-later. A server that is declared dead keeps its check, so a later accepted loss keeps the ids since its absence as reissued: replicas of those
-files stay after a delete until `delete-unknown-replicas`.
+later. A server that is declared dead keeps its check, so a later accepted loss keeps the ids since its absence as reissued. For the replicas of those
+files, see [reissued-ids-leaked-replicas.md](reissued-ids-leaked-replicas.md).
 
 **Limit.** A server that the old log has not registered, or has as dead, has no check of its own. The bug remains if only such servers saw
 the lost edits. Closing that needs a logged record before the first command to any server.

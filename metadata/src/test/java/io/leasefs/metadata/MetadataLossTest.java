@@ -11,25 +11,35 @@ import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReplicaChanges;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
@@ -72,6 +82,7 @@ class MetadataLossTest {
     private boolean hasQuorum = true;
     private boolean isReportWithheld;
     private ChunkId lostChunk = LOST_CHUNK;
+    private long replicaVersion = 1;
 
     private LogPosition seenPosition =
             LogPosition.newBuilder().setGeneration(2).setIndex(50).build();
@@ -294,6 +305,147 @@ class MetadataLossTest {
         assertThat(storage.findServiceRefusal()).isNull();
     }
 
+    @Test
+    void deletesOwnReplicaOfDeletedFileWithReissuedId() {
+        FileLease lease = createFileWithReissuedId();
+        acceptLossWithReplica(lease.getEpoch());
+
+        deleteFile();
+        runTicks();
+
+        assertThat(listDeletes())
+                .isNotEmpty()
+                .allMatch(delete -> delete.getReported().getVersion() == lease.getEpoch());
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isZero();
+    }
+
+    /** The deleted file's own replica keeps its entry in the location table while the lost one is reported. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void countsLostReplicaOfDeletedFileWithReissuedId(boolean isDeletedBeforeReport, boolean isHolderUnregistered) {
+        FileLease lease = createFileWithReissuedId();
+        replicaVersion = lease.getEpoch();
+        reportReplica(ReplicaState.SEALED);
+        runTicks();
+        if (isDeletedBeforeReport) {
+            deleteFile();
+        }
+        // The first server's stream stays in the table, and falls silent.
+        storageId = isHolderUnregistered ? 3 : 2;
+        acceptLossWithReplica(lease.getEpoch() + 1);
+        if (!isDeletedBeforeReport) {
+            deleteFile();
+        }
+        runTicks();
+
+        assertReplicaIsKeptUntilCommand();
+    }
+
+    @Test
+    void deletesUnsealedReplicaOfReissuedIdInCurrentGenerationOnCommand() {
+        createFileWithReissuedId();
+        deleteFile();
+        acceptLossWithReplica(1);
+        replicaVersion = (long) state.getIdAllocator().getGeneration() << ChunkVersions.GENERATION_SHIFT;
+
+        reportReplica(ReplicaState.UNSEALED);
+        runTicks();
+
+        assertReplicaIsKeptUntilCommand();
+    }
+
+    private void assertReplicaIsKeptUntilCommand() {
+        assertThat(getStatus().getStorage().getIsViewComplete()).isTrue();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(listDeletes()).isEmpty();
+
+        runAdminCommand(AdminRequest.newBuilder().setDeleteUnknownReplicas(Empty.getDefaultInstance()));
+
+        assertThat(listDeletes())
+                .isNotEmpty()
+                .allMatch(delete -> delete.getReported().getVersion() == replicaVersion);
+    }
+
+    /** Closes "/file" with one chunk while registered server 2 is absent. Server 1 is connected, and has no replica yet. */
+    private FileLease createFileWithReissuedId() {
+        startWithAbsentServer(true, false);
+        storageId = 1;
+        long sessionId = commitEdit(Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()))
+                .getSession()
+                .getSessionId();
+        EditRequest.Builder request = EditRequest.newBuilder().setSessionId(sessionId);
+        FileLease lease = commitEdit(Edit.newBuilder()
+                        .setClientEdit(request.setRequestId(1)
+                                .setCreate(CreateFile.newBuilder().setPath("/file"))))
+                .getEditResult()
+                .getLease()
+                .getLease();
+        commitEdit(Edit.newBuilder()
+                .setClientEdit(request.setRequestId(2)
+                        .setAddChunks(AddChunks.newBuilder()
+                                .setLease(lease)
+                                .addChunks(AddChunk.newBuilder()
+                                        .setPipelineId(9)
+                                        .addAllMemberStorageIds(List.of(1L, 4L, 5L))))));
+        commitEdit(Edit.newBuilder()
+                .setClientEdit(request.setRequestId(3)
+                        .setClose(SealChunks.newBuilder()
+                                .setLease(lease)
+                                .setFlushPoint(10)
+                                .addSeals(ChunkSeal.newBuilder().setEndOffset(10)))));
+        lostChunk = new ChunkId(lease.getFileId(), 0);
+        return lease;
+    }
+
+    /** Connects a server that holds the chunk with {@code version}: server 2, unless {@code storageId} is higher. */
+    private void acceptLossWithReplica(long version) {
+        storageId = Math.max(storageId, 2);
+        hasReplica = true;
+        replicaVersion = version;
+        sealedDigest = lostChunk.computeDigest();
+        connectChunkServer(lostChunk.fileId());
+        assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        commands.clear();
+        acceptMetadataLoss();
+        declareOtherServersDead();
+    }
+
+    private void declareOtherServersDead() {
+        for (long otherId = 1; otherId < storageId; otherId++) {
+            commitEdit(Edit.newBuilder().setDeclareDeadStorageId(otherId));
+        }
+        runTicks();
+    }
+
+    private void deleteFile() {
+        long sessionId = commitEdit(Edit.newBuilder().setOpenSession(Empty.getDefaultInstance()))
+                .getSession()
+                .getSessionId();
+        commitEdit(Edit.newBuilder()
+                .setClientEdit(EditRequest.newBuilder()
+                        .setSessionId(sessionId)
+                        .setRequestId(1)
+                        .setDelete(Delete.newBuilder().setPath("/file").setPermanent(true))));
+    }
+
+    private List<DeleteReplica> listDeletes() {
+        return commands.stream()
+                .flatMap(command -> command.getDeletesList().stream())
+                .toList();
+    }
+
+    private void reportReplica(ReplicaState replicaState) {
+        chunkServerLoop.execute(() -> {
+            sealedDigest = replicaState == ReplicaState.SEALED ? lostChunk.computeDigest() : 0;
+            sendMessage(ReportMessage.newBuilder()
+                    .setChanges(ReplicaChanges.newBuilder()
+                            .addReplicas(ReplicaReport.newBuilder()
+                                    .setFileId(lostChunk.fileId())
+                                    .setState(replicaState)
+                                    .setVersion(replicaVersion))));
+        });
+    }
+
     /** Issues and deletes ids while registered server 2 is absent. Server 1 connects, and has no replica. */
     private void startWithAbsentServer(boolean connectsBeforeEdits, boolean failsOver) {
         seenPosition = LogPosition.getDefaultInstance();
@@ -374,12 +526,14 @@ class MetadataLossTest {
     }
 
     private void acceptMetadataLoss() {
+        runAdminCommand(AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance()));
+    }
+
+    private void runAdminCommand(AdminRequest.Builder request) {
         loop.execute(() -> storage.getLeader()
                 .getAdminCommands()
                 .runCommand(
-                        AdminRequest.newBuilder()
-                                .setAcceptMetadataLoss(Empty.getDefaultInstance())
-                                .build(),
+                        request.build(),
                         response -> assertThat(response.hasFailure()).isFalse()));
         runTicks();
     }
@@ -411,10 +565,13 @@ class MetadataLossTest {
             if (command.hasTerm()) {
                 sendMessage(ReportMessage.newBuilder().setTermAccepted(command.getTerm()));
             }
+            if (command.getSealsCount() > 0 && hasReplica) {
+                reportReplica(ReplicaState.SEALED);
+            }
             if (command.getPullSliceCount() > 0 && !isReportWithheld) {
                 var slice = new SliceWriter();
                 if (hasReplica) {
-                    slice.addReplica(lostChunk.fileId(), lostChunk.chunkIndex(), 1);
+                    slice.addReplica(lostChunk.fileId(), lostChunk.chunkIndex(), replicaVersion);
                 }
                 sendMessage(ReportMessage.newBuilder().setSlice(slice.buildSlice(true)));
             }

@@ -29,8 +29,10 @@ public final class FileLocations {
     private @Nullable Int2ObjectOpenHashMap<IntArrayList> overflowSlots;
     private int replicaCount;
 
-    /** Null for a deleted file. */
+    /** Null for a deleted file of which a replica was recorded without a match of its version. */
     private @Nullable SealedExtents extents;
+
+    private boolean isDeleted;
 
     // These fields duplicate values of the extents, which saves two cache misses per reported replica. The version is 0
     // if the chunks differ.
@@ -39,6 +41,7 @@ public final class FileLocations {
 
     void setExtents(SealedExtents newExtents, boolean isFileOpen) {
         extents = newExtents;
+        isDeleted = false;
         sealedCount = newExtents.getCount();
         uniformVersion = newExtents.getUniformVersion();
         if (!isFileOpen) {
@@ -51,11 +54,17 @@ public final class FileLocations {
     }
 
     void markDeleted() {
+        isDeleted = true;
+    }
+
+    /** Marks the file as deleted, and the versions of all of its recorded replicas as unknown. */
+    void discardExtents() {
+        isDeleted = true;
         extents = null;
     }
 
     public boolean isDeleted() {
-        return extents == null;
+        return isDeleted;
     }
 
     /** Returns whether neither the log nor a report refers to this file any more. */
@@ -69,7 +78,12 @@ public final class FileLocations {
     }
 
     public boolean needsReplicas(int chunkIndex) {
-        return extents != null && !extents.isEmpty(chunkIndex);
+        return !isDeleted && extents != null && !extents.isEmpty(chunkIndex);
+    }
+
+    /** Returns the logged version that all recorded replicas of a nonempty chunk have, or 0 if there is none. */
+    long getVersion(int chunkIndex) {
+        return extents == null || extents.isEmpty(chunkIndex) ? 0 : extents.getVersion(chunkIndex);
     }
 
     /** Returns whether a chunk needs three replicas and has exactly three, all in {@code slots}. */
@@ -90,7 +104,7 @@ public final class FileLocations {
                 && domainNumbersBySlot[unpackSlot(word, 2 * SLOT_BITS)] == domainNumber;
     }
 
-    /** Returns whether a sealed replica matches the log. Any version matches a deleted file. */
+    /** Returns whether a sealed replica matches the log. Any version matches after {@link #discardExtents}. */
     boolean matchesReplica(int chunkIndex, long version) {
         if (extents == null) {
             return chunkIndex < words.length;

@@ -45,14 +45,12 @@ public final class LocationTable {
         visitFile(fileId, FileLocations::markDeleted);
     }
 
-    /** Records a sealed replica if it matches a nonempty chunk or a deleted file, and returns whether it does. */
+    /** Records a sealed replica if it has the logged version of a nonempty chunk, and returns whether it does. */
     public boolean addReplica(ChunkId chunkId, long version, int slot) {
         LocationShard shard = getShard(chunkId.fileId());
         synchronized (shard) {
             FileLocations locations = shard.findFile(chunkId.fileId());
-            if (locations == null
-                    || !locations.matchesReplica(chunkId.chunkIndex(), version)
-                    || !(locations.isDeleted() || locations.needsReplicas(chunkId.chunkIndex()))) {
+            if (locations == null || version == 0 || version != locations.getVersion(chunkId.chunkIndex())) {
                 return false;
             }
             locations.addReplica(chunkId.chunkIndex(), slot, slotOwners.get());
@@ -60,11 +58,22 @@ public final class LocationTable {
         }
     }
 
-    /** Records a replica of a file that the log has deleted. */
+    /** Records a replica with any version of a file that the log has deleted. */
     public void addDeletedReplica(ChunkId chunkId, int slot) {
         LocationShard shard = getShard(chunkId.fileId());
         synchronized (shard) {
-            shard.getOrCreateFile(chunkId.fileId()).addReplica(chunkId.chunkIndex(), slot, slotOwners.get());
+            FileLocations locations = shard.getOrCreateFile(chunkId.fileId());
+            locations.discardExtents();
+            locations.addReplica(chunkId.chunkIndex(), slot, slotOwners.get());
+        }
+    }
+
+    /** Returns the logged version that all recorded replicas of a nonempty chunk have, or 0 if there is none. */
+    public long getVersion(ChunkId chunkId) {
+        LocationShard shard = getShard(chunkId.fileId());
+        synchronized (shard) {
+            FileLocations locations = shard.findFile(chunkId.fileId());
+            return locations == null ? 0 : locations.getVersion(chunkId.chunkIndex());
         }
     }
 

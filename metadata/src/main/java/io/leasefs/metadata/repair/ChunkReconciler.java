@@ -68,6 +68,7 @@ final class ChunkReconciler {
                 removeReplicasOfDeletedFile(chunkId, replicas);
             } else {
                 unknownReplicas = replicas.trackedReplicas();
+                removeSealedReplicasOfReissuedId(chunkId, replicas.sealedHolders());
             }
         } else if (chunkId.chunkIndex() >= file.chunkCount()) {
             unknownReplicas = replicas.trackedReplicas();
@@ -106,6 +107,26 @@ final class ChunkReconciler {
                 }
             }
             replicas.sealedHolders().forEach(holder -> deletes.requestDelete(holder, chunkId, PipelineIds.ANY_REPLICA));
+        }
+    }
+
+    /**
+     * Deletes the replicas that have the logged version of a deleted file whose id a lost part of the log may also have issued.
+     * A holder whose version is unknown gets a seal with version 0. It only reports its replica again, which is then tracked.
+     */
+    private void removeSealedReplicasOfReissuedId(ChunkId chunkId, List<ReportStream> holders) {
+        if (!isViewComplete.getAsBoolean()) {
+            return;
+        }
+        long version = scope.replicas().getSealedVersion(chunkId);
+        for (ReportStream holder : holders) {
+            if (version != 0) {
+                deletes.requestSurplusDelete(holder, chunkId, version);
+            } else if (holder.isResponsive()) {
+                SealReplica.Builder seal =
+                        SealReplica.newBuilder().setFileId(chunkId.fileId()).setChunkIndex(chunkId.chunkIndex());
+                scope.commands().addCommand(holder, command -> command.addSeals(seal));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static io.leasefs.metadata.namespace.IdAllocator.getIdGeneration;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -40,7 +41,7 @@ final class UnknownReplicas {
         return replicaCount;
     }
 
-    /** Schedules the deletion of the currently reported unknown replicas whose version is of an earlier generation. */
+    /** Schedules the deletion of the currently reported unknown replicas that are {@linkplain #isObsolete obsolete}. */
     void scheduleDeletion() {
         deletableChunkIds.addAll(countsByChunk.keySet());
     }
@@ -79,10 +80,10 @@ final class UnknownReplicas {
         }
     }
 
-    /** Deletes only replicas of earlier generations. The log may still issue a chunk id of the current one. A source of a live chunk waits for that chunk's repair. */
+    /** Deletes only obsolete replicas. A source of a live chunk waits for that chunk's repair. */
     private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         List<TrackedReplica> obsoleteReplicas =
-                replicas.stream().filter(this::isOfEarlierGeneration).toList();
+                replicas.stream().filter(this::isObsolete).toList();
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         obsoleteReplicas.stream()
                 .filter(replica -> file == null || !retention.isNeededSource(file, replica))
@@ -95,13 +96,21 @@ final class UnknownReplicas {
     private void countReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         int count = 0;
         for (TrackedReplica replica : replicas) {
-            count += replica.hasData() || isOfEarlierGeneration(replica) ? 1 : 0;
+            count += replica.hasData() || isObsolete(replica) ? 1 : 0;
         }
         int previousCount = count == 0 ? countsByChunk.removeInt(chunkId) : countsByChunk.put(chunkId, count);
         replicaCount += count - previousCount;
         if (count == 0 && previousCount > 0) {
             fencedReplicas.removeAll(chunkId);
         }
+    }
+
+    /** Returns whether the log can no longer issue the replica: its version, or its unused file id, is of an earlier generation. */
+    private boolean isObsolete(TrackedReplica replica) {
+        long fileId = replica.report().getFileId();
+        return isOfEarlierGeneration(replica)
+                || (getIdGeneration(fileId) < scope.term().getGeneration()
+                        && scope.state().getNamespace().findFile(fileId) == null);
     }
 
     private boolean isOfEarlierGeneration(TrackedReplica replica) {

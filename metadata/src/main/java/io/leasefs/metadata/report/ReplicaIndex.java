@@ -117,6 +117,11 @@ public final class ReplicaIndex {
         return locations.getChunkLimit(fileId);
     }
 
+    /** Returns the logged version that all sealed holders of the chunk have reported, or 0 if their versions are unknown. */
+    public long getSealedVersion(ChunkId chunkId) {
+        return locations.getVersion(chunkId);
+    }
+
     /** Returns the indexes of the file's nonempty chunks that have exactly three sealed replicas, all on responsive members. */
     public BitSet findHealthyChunks(long fileId) {
         var chunkIndexes = new BitSet();
