@@ -218,6 +218,12 @@ public final class HttpExchange {
         response.getHeaders().put(name, value);
     }
 
+    void setHeaderIfAbsent(String name, String value) {
+        if (!response.getHeaders().contains(name)) {
+            setHeader(name, value);
+        }
+    }
+
     /** Removes the headers that describe the response's content, and returns false if they have been sent. */
     public boolean tryResetContent() {
         if (response.isCommitted()) {

@@ -43,7 +43,7 @@ public record RequestConditions(HttpExchange exchange) {
         }
     }
 
-    /** Sets the validators of a GET or HEAD response, and throws for status 412. */
+    /** Sets the validators of a GET or HEAD response, and throws for status 412. Keeps an existing {@code Last-Modified}. */
     public void setValidators(Validators current) throws HttpStatusException {
         checkUnchanged(current);
         if (!current.entityTag().isEmpty()) {
@@ -51,7 +51,7 @@ public record RequestConditions(HttpExchange exchange) {
         }
         Instant modificationTime = current.modificationTime();
         if (modificationTime != null && current.hasStrongDate()) {
-            exchange.setHeader("Last-Modified", DateGenerator.formatDate(modificationTime));
+            exchange.setHeaderIfAbsent("Last-Modified", DateGenerator.formatDate(modificationTime));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.http;
 
+import io.leasefs.protocol.Manifests;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +15,40 @@ import org.jspecify.annotations.Nullable;
 public record Validators(String entityTag, @Nullable Instant modificationTime, boolean isDateWeak) {
     public static final Validators NONE = new Validators("", null);
 
+    /**
+     * The next version of a younger manifest can get the same second, because its edit is in progress or the leader's clock
+     * is behind.
+     */
+    private static final long MIN_DATED_MANIFEST_AGE_MILLIS = 60_000;
+
     public Validators(String entityTag, @Nullable Instant modificationTime) {
         this(entityTag, modificationTime, false);
     }
 
-    /** File ids are never reused, and visible bytes never change. An open file counts as modified now. */
-    public static Validators forFile(long fileId, long length, boolean isOpen, long modificationTimeMillis) {
+    /**
+     * File ids are never reused, and visible bytes never change. An open file counts as modified now.
+     *
+     * <p>A manifest counts as modified at the end of its second. S3 must send the start of that second at once, when a later
+     * version can still share it, so that date must never validate a manifest.
+     */
+    public static Validators forFile(
+            String path, long fileId, long length, boolean isOpen, long modificationTimeMillis) {
+        String entityTag = "\"%x-%x\"".formatted(fileId, length);
+        if (isOpen) {
+            return new Validators(entityTag, Instant.now().plusSeconds(1));
+        }
+        Instant modificationTime = Instant.ofEpochMilli(modificationTimeMillis);
+        if (!Manifests.isManifest(path)) {
+            return new Validators(entityTag, modificationTime);
+        }
         return new Validators(
-                "\"%x-%x\"".formatted(fileId, length),
-                isOpen ? Instant.now().plusSeconds(1) : Instant.ofEpochMilli(modificationTimeMillis));
+                entityTag,
+                modificationTime.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1),
+                System.currentTimeMillis() - modificationTimeMillis < MIN_DATED_MANIFEST_AGE_MILLIS);
+    }
+
+    public Validators withEntityTag(String newEntityTag) {
+        return new Validators(newEntityTag, modificationTime, isDateWeak);
     }
 
     /** Returns whether the second of the modification time has ended, so that no later change can share its date. */

@@ -102,10 +102,10 @@ public final class DownloadHandler {
             }
             case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, path, input);
             case ReadOptions.FollowFromOffset(long offset) ->
-                followSender.followFile(exchange, contentType, input, offset);
+                followSender.followFile(exchange, path, contentType, input, offset);
             case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);
             case ReadOptions.Indexed(OptionalLong length) ->
-                mp4Sender.sendIndexedFile(exchange, contentType, input, length);
+                mp4Sender.sendIndexedFile(exchange, path, contentType, input, length);
         }
     }
 }

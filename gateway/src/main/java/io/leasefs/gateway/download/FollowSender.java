@@ -27,7 +27,7 @@ final class FollowSender {
         this.timer = timer;
     }
 
-    void followFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, long offset)
+    void followFile(HttpExchange exchange, String path, String contentType, LeaseFsInputStream input, long offset)
             throws IOException {
         boolean needsLength =
                 offset > input.getKnownLength() || !Set.of("", "bytes=0-").contains(exchange.getHeaderList("Range"));
@@ -35,7 +35,7 @@ final class FollowSender {
         if (offset > fileLength) {
             throw RangeSender.createRangeError(exchange, fileLength);
         }
-        Validators validators = selectValidators(exchange, input, fileLength);
+        Validators validators = selectValidators(exchange, path, input, fileLength);
         var conditions = new RequestConditions(exchange);
         if (input.isFileOpen()) {
             // A cached response ended when the file closed, and the file has been reopened since.
@@ -106,12 +106,13 @@ final class FollowSender {
      * The content of a live file does not depend on its current length, so its entity tag contains only the file id.
      * That tag stays valid for a resumption after the file has closed.
      */
-    private static Validators selectValidators(HttpExchange exchange, LeaseFsInputStream input, long length) {
-        Validators current = RangeSender.getValidators(input, length);
+    private static Validators selectValidators(
+            HttpExchange exchange, String path, LeaseFsInputStream input, long length) {
+        Validators current = RangeSender.getValidators(path, input, length);
         String liveTag = "\"%x-live\"".formatted(input.getFileId());
         if (namesEntityTag(exchange, liveTag)
                 || (input.isFileOpen() && !namesEntityTag(exchange, current.entityTag()))) {
-            return new Validators(liveTag, current.modificationTime());
+            return current.withEntityTag(liveTag);
         }
         return current;
     }

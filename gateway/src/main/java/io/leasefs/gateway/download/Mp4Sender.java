@@ -52,7 +52,8 @@ final class Mp4Sender {
     }
 
     /** Sends the file with a segment index after its header, or unchanged if it cannot have one. */
-    void sendIndexedFile(HttpExchange exchange, String contentType, LeaseFsInputStream input, OptionalLong pinnedLength)
+    void sendIndexedFile(
+            HttpExchange exchange, String path, String contentType, LeaseFsInputStream input, OptionalLong pinnedLength)
             throws IOException {
         long length = pinnedLength.orElse(input.resolveLength());
         if (length > input.resolveLength()) {
@@ -62,7 +63,7 @@ final class Mp4Sender {
             redirectToIndexedForm(exchange, length);
             return;
         }
-        Validators validators = RangeSender.getValidators(input, length);
+        Validators validators = RangeSender.getValidators(path, input, length);
         Optional<Mp4Index> index = findInsertableIndex(input, length);
         if (index.isEmpty()) {
             RangeSender.sendContent(exchange, contentType, length, validators, RangeSender.openFile(input));
@@ -74,7 +75,7 @@ final class Mp4Sender {
                 exchange,
                 ContentTypes.MP4,
                 index.get().getEndOffset() + sidx.limit(),
-                new Validators("\"%x-%x-indexed\"".formatted(input.getFileId(), length), validators.modificationTime()),
+                validators.withEntityTag("\"%x-%x-indexed\"".formatted(input.getFileId(), length)),
                 (startOffset, endOffset) -> {
                     input.setExpectedEndOffset(Math.max(0, endOffset - sidx.limit()));
                     return new SplicedFile(input, headerLength, sidx, headerLength, startOffset);

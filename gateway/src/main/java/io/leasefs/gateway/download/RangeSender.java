@@ -6,7 +6,6 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
-import io.leasefs.protocol.Manifests;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,12 +19,6 @@ public final class RangeSender {
             Pattern.compile("bytes=([0-9]{1,18})-([0-9]{1,18})", Pattern.CASE_INSENSITIVE);
     private static final List<String> CONDITION_HEADERS =
             List.of("If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range");
-
-    /**
-     * The next version of a younger manifest can get the same second, because its edit is in progress or the leader's clock
-     * is behind.
-     */
-    private static final long MIN_DATED_MANIFEST_AGE_MILLIS = 60_000;
 
     interface RangeSource {
         /** Returns a source that starts at {@code startOffset}, and will be read up to {@code endOffset}. */
@@ -44,12 +37,7 @@ public final class RangeSender {
         if (input.isLengthLowerBound()) {
             exchange.setHeader("LeaseFS-Length-Is-Lower-Bound", "true");
         }
-        Validators validators = getValidators(input, length);
-        if (Manifests.isManifest(path)
-                && System.currentTimeMillis() - input.getModificationTimeMillis() < MIN_DATED_MANIFEST_AGE_MILLIS) {
-            validators = new Validators(validators.entityTag(), validators.modificationTime(), true);
-        }
-        sendContent(exchange, contentType, length, validators, openFile(input));
+        sendContent(exchange, contentType, length, getValidators(path, input, length), openFile(input));
     }
 
     /**
@@ -87,8 +75,9 @@ public final class RangeSender {
         };
     }
 
-    static Validators getValidators(LeaseFsInputStream input, long length) {
-        return Validators.forFile(input.getFileId(), length, input.isFileOpen(), input.getModificationTimeMillis());
+    static Validators getValidators(String path, LeaseFsInputStream input, long length) {
+        return Validators.forFile(
+                path, input.getFileId(), length, input.isFileOpen(), input.getModificationTimeMillis());
     }
 
     static void sendContent(

@@ -100,7 +100,12 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                 .addTime("LastModified", file.modificationTimeMillis())
                 .addElement(
                         "ETag",
-                        Validators.forFile(file.inodeId(), file.length(), file.isOpen(), file.modificationTimeMillis())
+                        Validators.forFile(
+                                        file.path(),
+                                        file.inodeId(),
+                                        file.length(),
+                                        file.isOpen(),
+                                        file.modificationTimeMillis())
                                 .entityTag())
                 .addElement("Size", file.length())
                 .addElement("StorageClass", "STANDARD")

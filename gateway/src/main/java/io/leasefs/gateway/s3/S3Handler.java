@@ -178,6 +178,7 @@ public final class S3Handler {
             downloads.sendCurrentFile(exchange, client, path, servesPrefixes, input -> {
                 exchange.setHeader("Cache-Control", "private, no-cache");
                 // S3 clients require Last-Modified, also for a file that may still change within this second.
+                // It must equal the time in a listing, so it takes precedence over the date of the validators.
                 exchange.setHeader("Last-Modified", DateGenerator.formatDate(input.getModificationTimeMillis()));
                 HEADERS_BY_PARAMETER.forEach((name, header) -> {
                     if (parameters.containsKey(name)) {

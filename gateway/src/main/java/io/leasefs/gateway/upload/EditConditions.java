@@ -84,7 +84,11 @@ public final class EditConditions {
         Validators validators = status.isDirectory()
                 ? Validators.NONE
                 : Validators.forFile(
-                        status.inodeId(), status.length(), status.isOpen(), status.modificationTimeMillis());
+                        status.path(),
+                        status.inodeId(),
+                        status.length(),
+                        status.isOpen(),
+                        status.modificationTimeMillis());
         conditions.checkEdit(validators);
         // A flush changes the entity tag of an open file without involving the leader, so the leader cannot check that
         // tag.

@@ -1,0 +1,149 @@
+package io.leasefs.gateway;
+
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import io.leasefs.protocol.S3Names;
+import io.leasefs.protocol.wire.S3Credentials;
+import io.leasefs.testkit.ExpectedFailure;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
+import org.eclipse.jetty.http.DateGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Versions of a manifest can share the second of their modification times, so that second validates none of them. */
+class ManifestDateTest extends EmbeddedGatewayTestCase {
+    private static final String S3_API = "S3";
+    private static final long OLD_TIME_MILLIS =
+            Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+
+    private static int pathCount;
+
+    private String path = "/bucket/%d.m3u8".formatted(++pathCount);
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateFromS3DoesNotValidateNextVersion(String readForm) throws Exception {
+        String date = replaceManifestWithinSecond();
+
+        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
+                .isEqualTo(200);
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Range", date)))
+                .isEqualTo(200);
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT", "DELETE"})
+    void dateFromS3DoesNotPermitEditOfNextVersion(String method) throws Exception {
+        String date = replaceManifestWithinSecond();
+
+        var request = gateway.createRequest(path).method(method, BodyPublishers.noBody());
+
+        assertThat(getStatusCode(request.header("If-Unmodified-Since", date))).isEqualTo(412);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?follow", "?indexed"})
+    void recentManifestHasNoDate(String readForm) throws Exception {
+        putManifest("version 1", System.currentTimeMillis() - 5000);
+
+        var request =
+                createRead(readForm).header("If-Modified-Since", DateGenerator.formatDate(System.currentTimeMillis()));
+        var response = gateway.sendRequest(request);
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.headers().firstValue("Last-Modified")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?follow", "?indexed"})
+    void dateOfOldManifestValidatesIt(String readForm) throws Exception {
+        putManifest("version 1", OLD_TIME_MILLIS);
+        String date = getHeader(gateway.sendRequest(createRead(readForm)), "Last-Modified");
+
+        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
+                .isEqualTo(304);
+        assertThat(getStatusCode(
+                        createRangeRead(readForm).header("If-Range", date).header("If-Unmodified-Since", date)))
+                .isEqualTo(206);
+        assertThat(getStatusCode(gateway.createRequest(path).DELETE().header("If-Unmodified-Since", date)))
+                .isEqualTo(204);
+    }
+
+    @Test
+    void s3SendsModificationTimeAtEveryAge() throws Exception {
+        for (long timeMillis : new long[] {System.currentTimeMillis(), OLD_TIME_MILLIS + 999}) {
+            putManifest("version 1", timeMillis);
+
+            assertThat(gateway.sendRequest(createRead(S3_API)).headers().allValues("Last-Modified"))
+                    .containsExactly(DateGenerator.formatDate(timeMillis));
+        }
+    }
+
+    /** Repeats the sequence, because the two files of one attempt can be written in different seconds. */
+    @Test
+    @ExpectedFailure("S3's date of a file that is not a manifest validates a replacement from the same second")
+    void dateFromS3DoesNotValidateRecreatedFile() throws Exception {
+        for (int attempt = 0; attempt < 20; attempt++) {
+            path = "/bucket/recreated-%d.bin".formatted(attempt);
+            gateway.putFile(path, "version 1".getBytes(UTF_8));
+            String date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
+            gateway.client.deletePath(path, false);
+            gateway.putFile(path, "VERSION 2".getBytes(UTF_8));
+
+            assertThat(getStatusCode(createRangeRead(S3_API).header("If-Unmodified-Since", date)))
+                    .isNotEqualTo(206);
+        }
+    }
+
+    /** Returns the date that S3 sent for the first version. */
+    private String replaceManifestWithinSecond() throws Exception {
+        putManifest("version 1", OLD_TIME_MILLIS);
+        String date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
+        putManifest("VERSION 2", OLD_TIME_MILLIS);
+        return date;
+    }
+
+    private void putManifest(String content, long modificationTimeMillis) throws Exception {
+        assertThat(gateway.putFile(path, content.getBytes(UTF_8)).statusCode()).isEqualTo(201);
+        gateway.client.setModificationTime(path, modificationTimeMillis);
+    }
+
+    private HttpRequest.Builder createRangeRead(String readForm) throws IOException {
+        return createRead(readForm).header("Range", "bytes=4-");
+    }
+
+    /** {@code readForm} is {@link #S3_API}, or the query of a request for {@code /files}. */
+    private HttpRequest.Builder createRead(String readForm) throws IOException {
+        if (!readForm.equals(S3_API)) {
+            return gateway.createRequest(path + readForm);
+        }
+        S3Credentials credentials = gateway.client.getS3Credentials();
+        long expirySeconds = Instant.now().getEpochSecond() + 3600;
+        byte[] signature = Hashing.hmacSha1(credentials.getSecretAccessKey().getBytes(UTF_8))
+                .hashString("GET\n\n\n" + expirySeconds + "\n" + path, UTF_8)
+                .asBytes();
+        return HttpRequest.newBuilder(URI.create("%s%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s"
+                .formatted(
+                        gateway.getScheme(),
+                        gateway.address,
+                        path,
+                        credentials.getAccessKeyId(),
+                        expirySeconds,
+                        S3Names.encodeComponent(BaseEncoding.base64().encode(signature)))));
+    }
+
+    private static int getStatusCode(HttpRequest.Builder request) throws Exception {
+        return gateway.sendRequest(request).statusCode();
+    }
+}

@@ -1,0 +1,22 @@
+# A date from S3 validated a replaced manifest
+
+**Found by** an independent, model-run test of the gateway.
+
+**Symptom.** A client read a manifest through S3, and the next version came in the same second. With the first version's date,
+`If-Unmodified-Since` got a range of the second one, and after 60 s `If-Modified-Since` got 304. `?follow` and `?indexed` accepted
+such a date as soon as its second had ended.
+
+**Cause.** A manifest's date became valid after 60 s, which is safe only if [no response has sent it earlier](preconditions-answered-wrongly.md).
+S3 must always send it, and `?follow` and `?indexed` skipped the rule.
+
+**Fix.** `Validators.forFile` holds the rule for all reads and edits, and dates a manifest at the end of its second. S3 still sends the
+start of that second, as its listings do, and that date validates no version.
+
+**Cost.** With S3's date, an unchanged manifest gets 200 for `If-Modified-Since` and 412 for `If-Unmodified-Since`. Under `/files`, a
+manifest's `Last-Modified` is one second later than before, so a date from before the upgrade gets the same answers.
+
+**Test.** `ManifestDateTest`.
+
+**Still open.** S3's date of any other file validates a file that was deleted and created again in the same second
+(`dateFromS3DoesNotValidateRecreatedFile`, an expected failure). The same rule would refuse every download that resumes by date. Not tried:
+delaying S3 responses until the second has ended, which costs up to 1 s per read or listing of a new file.
