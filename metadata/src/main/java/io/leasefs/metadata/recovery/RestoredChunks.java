@@ -64,7 +64,10 @@ final class RestoredChunks {
                     ? current
                     : ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
         }
-        return current != null && (current.isSealedQuery() || current.getVersion() >= pipelineVersion)
+        return current != null
+                        && (current.isSealedQuery()
+                                ? !predatesPipeline(current.getVersion(), pipelineVersion)
+                                : current.getVersion() >= pipelineVersion)
                 ? current
                 : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
     }
@@ -80,7 +83,8 @@ final class RestoredChunks {
                 .mapToLong(TrackedReplica::getVersion)
                 .filter(version -> !isLastEpoch(version) && getEpochGeneration(version) <= restoredGeneration)
                 .filter(version -> isLastEpoch(pipelineVersion)
-                        || getEpochGeneration(version) >= getEpochGeneration(pipelineVersion))
+                        || (getEpochGeneration(version) >= getEpochGeneration(pipelineVersion)
+                                && !predatesPipeline(version, pipelineVersion)))
                 .max();
         return writtenVersion.isPresent()
                 ? writtenVersion
@@ -88,6 +92,13 @@ final class RestoredChunks {
                         .mapToLong(TrackedReplica::getVersion)
                         .filter(RestoredChunks::isLastEpoch)
                         .min();
+    }
+
+    /** The pipeline's lease is at most one epoch below its version. An earlier one wrote a lost file with the same id. */
+    private static boolean predatesPipeline(long version, long pipelineVersion) {
+        return !isLastEpoch(pipelineVersion)
+                && getEpochGeneration(version) == getEpochGeneration(pipelineVersion)
+                && version < pipelineVersion - 1;
     }
 
     private static boolean isLastEpoch(long version) {

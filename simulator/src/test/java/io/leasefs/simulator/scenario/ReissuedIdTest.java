@@ -11,12 +11,14 @@ import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,34 +29,23 @@ class ReissuedIdTest {
     private final SimulatedCluster cluster = SimulatedCluster.startCluster(
             1, ClusterOptions.DEFAULT.withServerCounts(3, 6).withLayout(1, 3).withStoreType(StoreType.FILE));
 
+    private final List<SimulatedChunkServer> lostHolders =
+            cluster.getChunkServers().subList(0, 3);
+    private final List<SimulatedChunkServer> newHolders =
+            cluster.getChunkServers().subList(3, 6);
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void keepsReplicasOfLostFileApartFromThoseOfNewFile(boolean isLostFileClosed) throws IOException {
-        List<SimulatedChunkServer> lostHolders = cluster.getChunkServers().subList(0, 3);
-        List<SimulatedChunkServer> newHolders = cluster.getChunkServers().subList(3, 6);
-        newHolders.forEach(SimulatedNode::crashProcess);
-        cluster.runFor(Duration.ofSeconds(2));
-        ByteString.Output oldImage = ByteString.newOutput();
-        ImageWriter.writeImage(cluster.getCommittedState().takeSnapshot(), oldImage);
-        byte[] lostBytes = writeFile(isLostFileClosed);
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), isLostFileClosed);
         long lostFileId = cluster.listFiles().getFirst().id();
-        cluster.getClients().forEach(SimulatedNode::crashProcess);
-        lostHolders.forEach(SimulatedNode::crashProcess);
-
-        cluster.restoreBackup(oldImage.toByteString());
-        newHolders.forEach(SimulatedNode::startProcess);
-        cluster.runFor(Duration.ofSeconds(2));
-        byte[] expectedBytes = writeFile(true);
+        startFromImage(oldImage);
+        byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), true);
         assertThat(cluster.listFiles().getFirst().id()).isEqualTo(lostFileId);
         newHolders.forEach(SimulatedNode::crashProcess);
-        lostHolders.forEach(SimulatedNode::startProcess);
-        cluster.runFor(Duration.ofSeconds(2));
-        SimulatedClient client = cluster.createClient();
-        cluster.waitForResult(client.getAsyncClient()
-                .runAdminCommand(AdminRequest.newBuilder()
-                        .setAcceptMetadataLoss(Empty.getDefaultInstance())
-                        .build()));
-        cluster.runFor(Duration.ofSeconds(30));
+
+        SimulatedClient client = startLostHoldersAndAcceptLoss();
 
         assertThatThrownBy(() -> client.readFile(PATH)).isInstanceOf(LeaseFsException.class);
         newHolders.forEach(SimulatedNode::startProcess);
@@ -65,9 +56,87 @@ class ReissuedIdTest {
                         ScenarioFixture.findStoredBytes(server, lostBytes).isPresent());
     }
 
-    private byte[] writeFile(boolean closesFile) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoversOpenFileFromItsOwnPipeline(boolean arePipelineServersAbsent) throws IOException {
+        assertRecoversOpenFile(5000, arePipelineServersAbsent);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a recovery does not wait for an absent pipeline if a lost file has sealed all of its chunk indexes")
+    void waitsForAbsentPipelineIfLostFileIsLonger() throws IOException {
+        assertRecoversOpenFile(12 * ScenarioFixture.CHUNK_BYTES, true);
+    }
+
+    private void assertRecoversOpenFile(int lostLength, boolean arePipelineServersAbsent) throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        cluster.createClient().writeFile(PATH, cluster.generateBytes(lostLength));
+        cluster.runFor(Duration.ofSeconds(2));
+        startFromImage(oldImage);
+        byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), false);
+        List<SimulatedChunkServer> absentServers = arePipelineServersAbsent ? newHolders : List.of();
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        absentServers.forEach(SimulatedNode::crashProcess);
+
+        SimulatedClient client = startLostHoldersAndAcceptLoss();
+        cluster.runFor(
+                ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
+        absentServers.forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
+
+        assertThat(client.readFile(PATH)).hasSameSizeAs(expectedBytes).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    @ExpectedFailure("after more than one append per second, a lost append and a new one get the same epoch")
+    void keepsLostAppendApartIfEpochIsAheadOfTheClock() throws IOException {
+        SimulatedClient client = cluster.createClient();
+        client.createFile(PATH).closeFile();
+        for (int index = 0; index < 100; index++) {
+            client.appendFile(PATH).closeFile();
+        }
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        writeBytes(client.appendFile(PATH), true);
+        long lostVersion = cluster.getFile(PATH).extents().getUniformVersion();
+        startFromImage(oldImage);
+
+        writeBytes(cluster.createClient().appendFile(PATH), true);
+
+        assertThat(cluster.getFile(PATH).extents().getUniformVersion()).isNotEqualTo(lostVersion);
+    }
+
+    private ByteString stopNewHoldersAndTakeImage() throws IOException {
+        newHolders.forEach(SimulatedNode::crashProcess);
+        cluster.runFor(Duration.ofSeconds(2));
+        ByteString.Output image = ByteString.newOutput();
+        ImageWriter.writeImage(cluster.getCommittedState().takeSnapshot(), image);
+        return image.toByteString();
+    }
+
+    /** Unlike a backup, {@code image} does not raise the generation. */
+    private void startFromImage(ByteString image) throws IOException {
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        lostHolders.forEach(SimulatedNode::crashProcess);
+        cluster.restoreBackup(image);
+        newHolders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    private SimulatedClient startLostHoldersAndAcceptLoss() throws IOException {
+        lostHolders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofSeconds(2));
+        SimulatedClient client = cluster.createClient();
+        cluster.waitForResult(client.getAsyncClient()
+                .runAdminCommand(AdminRequest.newBuilder()
+                        .setAcceptMetadataLoss(Empty.getDefaultInstance())
+                        .build()));
+        cluster.runFor(Duration.ofSeconds(30));
+        return client;
+    }
+
+    private byte[] writeBytes(SimulatedClient.BlockingWriter writer, boolean closesFile) throws IOException {
         byte[] bytes = cluster.generateBytes(1000);
-        SimulatedClient.BlockingWriter writer = cluster.createClient().createFile(PATH);
         writer.writeAndFlush(bytes);
         if (closesFile) {
             writer.closeFile();
