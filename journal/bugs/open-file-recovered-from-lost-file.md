@@ -6,7 +6,7 @@ and was closed with the length and the bytes of the lost file that had the same 
 **Cause.** After a raise of the generation, a recovery prefers sealed replicas to the logged pipeline, because the lost log may have sealed the chunk.
 It compared their versions by generation only.
 
-**Fix.** It ignores a sealed replica from before the pipeline's lease, also if it had already chosen that replica when the pipeline reports.
+**Fix.** It ignores a sealed replica of another lease than the pipeline's, also if it had already chosen that replica when the pipeline reports.
 
 **Cost.** None.
 

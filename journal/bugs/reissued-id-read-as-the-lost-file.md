@@ -6,7 +6,7 @@ connected, so a new file got a lost file's id. After `accept-metadata-loss`, `ca
 **Cause.** Both files had the same id, chunk indexes and first epoch, which is all that identifies a sealed replica. Two appends to one file collided likewise.
 
 **Fix.** In log version 5, a grant raises the epoch to at least the entry's time in seconds. The lost file's sealed replicas then have another version, and
-are kept as unknown ones. So is an unsealed one from before the lease of its chunk, which is also no source of a read or a copy any more.
+are kept as unknown ones. So is an unsealed one of another lease than its chunk, which is also no source of a read or a copy any more.
 
 **Cost.** By calculation, about 10 bytes per file in an image, and 32 bytes of heap after its load, because files no longer share one array of versions.
 

@@ -1,8 +1,11 @@
 package io.leasefs.metadata.recovery;
 
+import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static io.leasefs.metadata.namespace.IdAllocator.isLastEpoch;
 
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
@@ -66,7 +69,7 @@ final class RestoredChunks {
         }
         return current != null
                         && (current.isSealedQuery()
-                                ? !predatesPipeline(current.getVersion(), pipelineVersion)
+                                ? !isOfLostFile(current.getVersion(), pipelineVersion)
                                 : current.getVersion() >= pipelineVersion)
                 ? current
                 : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
@@ -84,25 +87,19 @@ final class RestoredChunks {
                 .filter(version -> !isLastEpoch(version) && getEpochGeneration(version) <= restoredGeneration)
                 .filter(version -> isLastEpoch(pipelineVersion)
                         || (getEpochGeneration(version) >= getEpochGeneration(pipelineVersion)
-                                && !predatesPipeline(version, pipelineVersion)))
+                                && !isOfLostFile(version, pipelineVersion)))
                 .max();
         return writtenVersion.isPresent()
                 ? writtenVersion
                 : sealedReplicas.stream()
                         .mapToLong(TrackedReplica::getVersion)
-                        .filter(RestoredChunks::isLastEpoch)
+                        .filter(IdAllocator::isLastEpoch)
                         .min();
     }
 
-    /** The pipeline's lease is at most one epoch below its version. An earlier one wrote a lost file with the same id. */
-    private static boolean predatesPipeline(long version, long pipelineVersion) {
-        return !isLastEpoch(pipelineVersion)
-                && getEpochGeneration(version) == getEpochGeneration(pipelineVersion)
-                && version < pipelineVersion - 1;
-    }
-
-    private static boolean isLastEpoch(long version) {
-        return getEpochGeneration(version + 1) != getEpochGeneration(version);
+    /** {@code pipelineVersion} is also {@link #FIRST_EPOCH} while no replica of the pipeline is reported. */
+    private static boolean isOfLostFile(long version, long pipelineVersion) {
+        return pipelineVersion != FIRST_EPOCH && areOfDifferentLeases(version, pipelineVersion);
     }
 
     /** Returns the names of the registered or connected servers that have not reported all their disks in this term. */

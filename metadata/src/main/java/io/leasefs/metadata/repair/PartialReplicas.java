@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import io.leasefs.metadata.namespace.FileInode;
@@ -107,14 +108,6 @@ public final class PartialReplicas {
     }
 
     /**
-     * Returns whether {@code replica} is from before the lease that wrote its chunk, which is at most one epoch below the
-     * chunk's {@code version}. It then has no packets, or those of a lost part of the log. Version 0 proves nothing.
-     */
-    static boolean predatesChunk(TrackedReplica replica, long version) {
-        return replica.getVersion() != 0 && replica.getVersion() < version - 1;
-    }
-
-    /**
      * Within one lease epoch the byte at an offset never changes, but a later writer may put other bytes where a recovery
      * cut the file. A replica with the epoch before the chunk's version has missed the fence, or is from a writer that
      * closed the file and left no such bytes. If a fence gave it that epoch, it is from an earlier recovery.
@@ -125,7 +118,7 @@ public final class PartialReplicas {
             return false;
         }
         if (replica.report().getChunkIndex() == chunkIndex) {
-            return !predatesChunk(replica, version);
+            return !areOfDifferentLeases(replica.getVersion(), version);
         }
         return replica.getState() != ReplicaState.CORRUPT
                 && (replica.getVersion() == version

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 
 import io.leasefs.metadata.namespace.FileInode;
@@ -72,7 +73,7 @@ final class SealedChunkState {
             boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
             if (getEpochGeneration(replica.getVersion()) != generation
                     || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)
-                    || (PartialReplicas.predatesChunk(replica, version)
+                    || (areOfDifferentLeases(replica.getVersion(), version)
                             && replica.report().getDurable().getEndOffset() > 0)
                     || (!mayBeCurrent && mayHoldUnlistedBytes(replica))) {
                 unknownReplicas.add(replica);

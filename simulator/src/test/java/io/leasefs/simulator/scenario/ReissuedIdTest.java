@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All metadata servers start from old directories, and issue a lost file's id again before its chunk servers connect. */
 class ReissuedIdTest {
@@ -35,12 +35,13 @@ class ReissuedIdTest {
             cluster.getChunkServers().subList(3, 6);
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void keepsReplicasOfLostFileApartFromThoseOfNewFile(boolean isLostFileClosed) throws IOException {
+    @CsvSource({"true, 0", "false, 0", "false, -1"})
+    void keepsReplicasOfLostFileApartFromThoseOfNewFile(boolean isLostFileClosed, int clockShiftHours)
+            throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), isLostFileClosed);
         long lostFileId = cluster.listFiles().getFirst().id();
-        startFromImage(oldImage);
+        startFromImage(oldImage, clockShiftHours);
         byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), true);
         assertThat(cluster.listFiles().getFirst().id()).isEqualTo(lostFileId);
         newHolders.forEach(SimulatedNode::crashProcess);
@@ -57,23 +58,24 @@ class ReissuedIdTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void recoversOpenFileFromItsOwnPipeline(boolean arePipelineServersAbsent) throws IOException {
-        assertRecoversOpenFile(5000, arePipelineServersAbsent);
+    @CsvSource({"true, 0", "false, 0", "false, -1"})
+    void recoversOpenFileFromItsOwnPipeline(boolean arePipelineServersAbsent, int clockShiftHours) throws IOException {
+        assertRecoversOpenFile(5000, arePipelineServersAbsent, clockShiftHours);
     }
 
     @Test
     @ExpectedFailure(
             "a recovery does not wait for an absent pipeline if a lost file has sealed all of its chunk indexes")
     void waitsForAbsentPipelineIfLostFileIsLonger() throws IOException {
-        assertRecoversOpenFile(12 * ScenarioFixture.CHUNK_BYTES, true);
+        assertRecoversOpenFile(12 * ScenarioFixture.CHUNK_BYTES, true, 0);
     }
 
-    private void assertRecoversOpenFile(int lostLength, boolean arePipelineServersAbsent) throws IOException {
+    private void assertRecoversOpenFile(int lostLength, boolean arePipelineServersAbsent, int clockShiftHours)
+            throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         cluster.createClient().writeFile(PATH, cluster.generateBytes(lostLength));
         cluster.runFor(Duration.ofSeconds(2));
-        startFromImage(oldImage);
+        startFromImage(oldImage, clockShiftHours);
         byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), false);
         List<SimulatedChunkServer> absentServers = arePipelineServersAbsent ? newHolders : List.of();
         cluster.getClients().forEach(SimulatedNode::crashProcess);
@@ -99,7 +101,7 @@ class ReissuedIdTest {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         writeBytes(client.appendFile(PATH), true);
         long lostVersion = cluster.getFile(PATH).extents().getUniformVersion();
-        startFromImage(oldImage);
+        startFromImage(oldImage, 0);
 
         writeBytes(cluster.createClient().appendFile(PATH), true);
 
@@ -115,7 +117,9 @@ class ReissuedIdTest {
     }
 
     /** Unlike a backup, {@code image} does not raise the generation. */
-    private void startFromImage(ByteString image) throws IOException {
+    private void startFromImage(ByteString image, int clockShiftHours) throws IOException {
+        cluster.getMetadataServers()
+                .forEach(server -> server.getHost().shiftWallClock(Duration.ofHours(clockShiftHours)));
         cluster.getClients().forEach(SimulatedNode::crashProcess);
         lostHolders.forEach(SimulatedNode::crashProcess);
         cluster.restoreBackup(image);

@@ -1,0 +1,23 @@
+package io.leasefs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IdAllocatorTest {
+    /** 0xFFFFFFFF is the version of a chunk that release 0.2.0 recovered after a restore. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 5, false",
+        "5, 6, false",
+        "5, 7, true",
+        "0, 7, false",
+        "1, 0xFFFFFFFF, false",
+        "1, 0x100000005, false"
+    })
+    void distinguishesLeasesOfOneGeneration(long version, long otherVersion, boolean isExpected) {
+        assertThat(IdAllocator.areOfDifferentLeases(version, otherVersion)).isEqualTo(isExpected);
+        assertThat(IdAllocator.areOfDifferentLeases(otherVersion, version)).isEqualTo(isExpected);
+    }
+}
