@@ -4,6 +4,7 @@ import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
@@ -172,7 +173,8 @@ final class ReplicaDurabilityChecker {
         Progress acknowledged = history.acknowledged;
         if (acknowledged != null
                 && !history.hasCopyCommand
-                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)) {
+                && !PacketSequence.includesProgress(report.getDurable(), acknowledged)
+                && !hasDuplicateOfDeletedFile(report, acknowledged)) {
             throw new InvariantViolation(
                     NAME,
                     "%s has undamaged disks and acknowledged %s of chunk %s, but holds %s"
@@ -182,6 +184,13 @@ final class ReplicaDurabilityChecker {
                                     chunkId,
                                     Envelope.formatMessage(report.getDurable())));
         }
+    }
+
+    /** After a load, a replica with the fence of a deleted file ranks below the empty one of an earlier creation attempt. */
+    private static boolean hasDuplicateOfDeletedFile(ReplicaReport report, Progress acknowledged) {
+        return report.getDuplicates().getReplicasList().stream()
+                .anyMatch(duplicate -> duplicate.getVersion() == ChunkVersions.DELETED_FILE_VERSION
+                        && PacketSequence.includesProgress(duplicate.getDurable(), acknowledged));
     }
 
     private void checkPresence(ChunkId chunkId, ReplicaHistory history, boolean isPresent) {
