@@ -6,11 +6,9 @@ and was closed with the length and the bytes of the lost file that had the same 
 **Cause.** After a raise of the generation, a recovery prefers sealed replicas to the logged pipeline, because the lost log may have sealed the chunk.
 It compared their versions by generation only.
 
-**Fix.** It ignores a sealed replica of another lease than the pipeline's, also if it had already chosen that replica when the pipeline reports.
+**Fix.** The raise keeps the file's previous epoch with its recovery, which ignores the sealed replicas of any other lease. A first fix took that epoch from
+the pipeline's unsealed replicas. It failed when those were absent, or [already sealed](restore-took-replicas-of-a-reissued-id.md).
 
-**Cost.** None.
+**Cost.** One field in image 6.
 
-**Test.** `ReissuedIdTest.recoversOpenFileFromItsOwnPipeline`.
-
-**Still open.** Only the pipeline's replicas tell its lease. If all three are absent and the lost file has sealed every open chunk index, nothing makes the recovery
-wait (`waitsForAbsentPipelineIfLostFileIsLonger`, an expected failure). The file's own replicas stay as unknown ones. Not tried: logging the writer's epoch with the recovery.
+**Tests.** `ReissuedIdTest.recoversOpenFileFromItsOwnPipeline` and `waitsForAbsentPipelineIfLostFileIsLonger`.

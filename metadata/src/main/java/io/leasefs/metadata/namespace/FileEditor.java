@@ -255,7 +255,11 @@ public final class FileEditor {
     void restartRecovery(long fileId, long timeMillis) {
         FileInode file = requireNonNull(namespace.findFile(fileId));
         Lease lease = getLease(file);
-        file = startEpoch(file.withUpload(null), new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
+        long interruptedEpoch = file.isRestored() || namespace.getLogFormatVersion() < LogFormat.VERSION_5
+                ? lease.interruptedEpoch()
+                : file.epoch();
+        file = startEpoch(
+                file.withUpload(null), new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null, interruptedEpoch));
         if (lease.publication() != null) {
             String path = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration() + "/" + fileId;
             try {

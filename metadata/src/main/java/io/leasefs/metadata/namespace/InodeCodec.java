@@ -82,8 +82,10 @@ final class InodeCodec {
     }
 
     private static LeaseRecord encodeLease(Lease lease) {
-        LeaseRecord.Builder record =
-                LeaseRecord.newBuilder().setSessionId(lease.sessionId()).addAllOpenChunks(lease.openChunks());
+        LeaseRecord.Builder record = LeaseRecord.newBuilder()
+                .setSessionId(lease.sessionId())
+                .addAllOpenChunks(lease.openChunks())
+                .setInterruptedEpoch(lease.interruptedEpoch());
         if (lease.publication() != null) {
             record.setPublication(lease.publication());
         }
@@ -94,6 +96,7 @@ final class InodeCodec {
         return new Lease(
                 record.getSessionId(),
                 ImmutableList.copyOf(record.getOpenChunksList()),
-                record.hasPublication() ? record.getPublication() : null);
+                record.hasPublication() ? record.getPublication() : null,
+                record.getInterruptedEpoch());
     }
 }

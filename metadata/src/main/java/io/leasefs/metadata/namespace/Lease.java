@@ -11,18 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param sessionId the holder, or {@link #NO_SESSION_ID} while the file is in recovery
  * @param openChunks the index, pipeline id and members of each open chunk, in index order
  * @param publication the create request of a file that is published on close
+ * @param interruptedEpoch the file's epoch before a raise of the generation restarted its recovery, or 0. It is stored from log version 5 on
  */
 public record Lease(
         long sessionId,
         ImmutableList<AddChunk> openChunks,
-        @Nullable CreateFile publication) {
+        @Nullable CreateFile publication,
+        long interruptedEpoch) {
     public static final long NO_SESSION_ID = 0;
+
+    Lease(long sessionId, ImmutableList<AddChunk> openChunks, @Nullable CreateFile publication) {
+        this(sessionId, openChunks, publication, 0);
+    }
 
     public boolean isRevoked() {
         return sessionId == NO_SESSION_ID;
     }
 
     Lease withOpenChunks(ImmutableList<AddChunk> chunks) {
-        return new Lease(sessionId, chunks, publication);
+        return new Lease(sessionId, chunks, publication, interruptedEpoch);
     }
 }

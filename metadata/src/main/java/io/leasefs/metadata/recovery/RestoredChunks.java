@@ -3,6 +3,7 @@ package io.leasefs.metadata.recovery;
 import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static io.leasefs.metadata.namespace.IdAllocator.isLastEpoch;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
@@ -51,7 +52,10 @@ final class RestoredChunks {
                 .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
                 .mapToLong(TrackedReplica::getVersion)
                 .reduce(FIRST_EPOCH, Math::max);
+        // A log that had lost edits may have given this chunk id to another lease.
+        long interruptedEpoch = requireNonNull(file.lease()).interruptedEpoch();
         List<TrackedReplica> sealedReplicas = replicas.stream()
+                .filter(replica -> !areOfDifferentLeases(replica.getVersion(), interruptedEpoch))
                 .filter(replica ->
                         replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
                 .toList();
@@ -67,10 +71,7 @@ final class RestoredChunks {
                     ? current
                     : ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
         }
-        return current != null
-                        && (current.isSealedQuery()
-                                ? !isOfLostFile(current.getVersion(), pipelineVersion)
-                                : current.getVersion() >= pipelineVersion)
+        return current != null && (current.isSealedQuery() || current.getVersion() >= pipelineVersion)
                 ? current
                 : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
     }
@@ -86,8 +87,7 @@ final class RestoredChunks {
                 .mapToLong(TrackedReplica::getVersion)
                 .filter(version -> !isLastEpoch(version) && getEpochGeneration(version) <= restoredGeneration)
                 .filter(version -> isLastEpoch(pipelineVersion)
-                        || (getEpochGeneration(version) >= getEpochGeneration(pipelineVersion)
-                                && !isOfLostFile(version, pipelineVersion)))
+                        || getEpochGeneration(version) >= getEpochGeneration(pipelineVersion))
                 .max();
         return writtenVersion.isPresent()
                 ? writtenVersion
@@ -95,11 +95,6 @@ final class RestoredChunks {
                         .mapToLong(TrackedReplica::getVersion)
                         .filter(IdAllocator::isLastEpoch)
                         .min();
-    }
-
-    /** {@code pipelineVersion} is also {@link #FIRST_EPOCH} while no replica of the pipeline is reported. */
-    private static boolean isOfLostFile(long version, long pipelineVersion) {
-        return pipelineVersion != FIRST_EPOCH && areOfDifferentLeases(version, pipelineVersion);
     }
 
     /** Returns the names of the registered or connected servers that have not reported all their disks in this term. */

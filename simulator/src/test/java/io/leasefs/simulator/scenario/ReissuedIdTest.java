@@ -64,8 +64,6 @@ class ReissuedIdTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a recovery does not wait for an absent pipeline if a lost file has sealed all of its chunk indexes")
     void waitsForAbsentPipelineIfLostFileIsLonger() throws IOException {
         assertRecoversOpenFile(12 * ScenarioFixture.CHUNK_BYTES, true, 0);
     }
@@ -88,6 +86,25 @@ class ReissuedIdTest {
         cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
 
         assertThat(client.readFile(PATH)).hasSameSizeAs(expectedBytes).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void restoreRecoversOpenFileFromItsOwnSealedReplicas() throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        SimulatedClient.BlockingWriter writer = cluster.createClient().createFile(PATH);
+        byte[] expectedBytes = writeBytes(writer, false);
+        ByteString backup = cluster.takeBackup();
+        writer.closeFile();
+        cluster.runFor(Duration.ofSeconds(2));
+        startFromImage(oldImage, 0);
+        writeBytes(cluster.createClient().createFile("/other"), true);
+        lostHolders.forEach(SimulatedNode::startProcess);
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+
+        cluster.restoreBackup(backup);
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
+
+        assertThat(cluster.createClient().readFile(PATH)).isEqualTo(expectedBytes);
     }
 
     @Test
