@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -108,7 +109,7 @@ public final class ReplicaManager {
             promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
             if (table.findReplica(chunkId) instanceof SealedReplica sealed
                     && Duplicates.matchesFence(sealed, command)) {
-                return describeSealedReplica(sealed, command.getMaxFlushPoint(), describeFence(chunkId, command));
+                return describeSealedReplica(sealed, command, describeFence(chunkId, command));
             }
             OpenReplica replica = findFenceTarget(chunkId, command);
             if (replica == null) {
@@ -292,25 +293,37 @@ public final class ReplicaManager {
                 .build();
     }
 
-    /** A sealed replica holds every committed packet of its extent, as a continuous one does. After a read error the leader asks again. */
+    /** After a read error the leader asks again. */
     private CompletableFuture<FenceResult> describeSealedReplica(
-            SealedReplica replica, long maxFlushPoint, FenceResult absentResult) {
+            SealedReplica replica, FenceReplica command, FenceResult absentResult) {
         return DiskTasks.submitTask(
                         volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
                         loop,
-                        () -> SealedProgress.readProgress(replica, maxFlushPoint))
-                .thenApply(progress -> absentResult.toBuilder()
-                        .setIsPresent(true)
-                        .setIsContinuous(true)
-                        .setIsVersionDurable(true)
-                        .setDurable(progress)
-                        .build())
+                        () -> SealedProgress.readProgress(replica, command.getMaxFlushPoint()))
+                .thenCompose(result -> markIfIncomplete(replica, command, result)
+                        .thenApply(_ -> absentResult.toBuilder()
+                                .mergeFrom(result)
+                                .setIsPresent(true)
+                                .setIsVersionDurable(true)
+                                .build()))
                 .exceptionally(error -> {
                     recordError(replica, DiskTasks.unwrapIoException(error));
                     return absentResult.toBuilder()
                             .setDamage(ReplicaDamage.newBuilder().setHasReadError(true))
                             .build();
                 });
+    }
+
+    /** A leader counts a sealed replica by its version alone, so one that lacks bytes of its chunk must be marked corrupt. */
+    private CompletableFuture<Void> markIfIncomplete(SealedReplica replica, FenceReplica command, FenceResult result) {
+        Progress required = command.getRequiredExtent();
+        boolean isShort = command.hasRequiredExtent()
+                && (result.getDurable().getStartOffset() > required.getStartOffset()
+                        || result.getDurable().getEndOffset() < required.getEndOffset());
+        return (isShort || result.hasDamage()) && isInTable(replica)
+                ? handleDamage(
+                        replica, new DamagedReplicaException("packets of its chunk are damaged or missing", null))
+                : completedFuture(null);
     }
 
     /** A verification fails only for lack of a resource. The next fence then repeats it. */

@@ -1,47 +1,135 @@
 package io.leasefs.chunkserver.replica;
 
+import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.protocol.wire.ReplicaDamage.Tail;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the last flush point of a sealed replica, which only its packets record. */
+/** Finds the last flush point of a sealed replica, which only its packets record. Methods block. */
 final class SealedProgress {
-    private SealedProgress() {}
+    /** Bounds the time, because a disk can take seconds to give up on a sector. */
+    private static final int MAX_READ_ERROR_COUNT = 16;
+
+    private static final int MAX_EXTENT_COUNT = 64;
+    private static final int MIN_PROBE_STEP_BYTES = 64;
+
+    private final SealedReplica replica;
+    private final Progress extent;
+    private final long maxFlushPoint;
+    private int readErrorCount;
+
+    private SealedProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
+        this.replica = replica;
+        extent = replica.readExtent();
+        this.maxFlushPoint =
+                maxFlushPoint == 0 ? extent.getEndOffset() : Math.min(maxFlushPoint, extent.getEndOffset());
+    }
 
     /**
-     * Returns the sealed extent and its last flush point up to {@code maxFlushPoint}, for which 0 means no limit. Blocks, and
-     * reads from the end backwards.
+     * Returns the sealed extent and its last flush point up to {@code maxFlushPoint}, for which 0 means no limit. If a damaged
+     * packet may hide that flush point, it returns the intact extents, which the leader merges with those of other replicas.
      */
-    static Progress readProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
-        Progress extent = replica.readExtent();
-        long limitOffset = maxFlushPoint == 0 ? extent.getEndOffset() : Math.min(maxFlushPoint, extent.getEndOffset());
+    static FenceResult readProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
+        return new SealedProgress(replica, maxFlushPoint).searchFromEnd();
+    }
+
+    private FenceResult searchFromEnd() throws IOException {
         long flushPoint = 0;
         for (long endOffset = extent.getEndOffset(); flushPoint == 0 && endOffset > extent.getStartOffset(); ) {
             long startOffset = Math.max(extent.getStartOffset(), endOffset - Protocols.MAX_READ_BYTES);
-            flushPoint = findLastFlushPoint(replica, startOffset, endOffset, limitOffset);
+            Progress packets = readIntactPackets(startOffset, endOffset);
+            if (packets.getEndOffset() < endOffset) {
+                return listIntactExtents();
+            }
+            flushPoint = packets.getFlushPoint();
             endOffset = startOffset;
         }
-        return extent.toBuilder().setFlushPoint(flushPoint).build();
+        // A sealed replica holds every committed packet of its extent, as a continuous one does.
+        return FenceResult.newBuilder()
+                .setIsContinuous(true)
+                .setDurable(extent.toBuilder().setFlushPoint(flushPoint))
+                .build();
     }
 
-    private static long findLastFlushPoint(SealedReplica replica, long startOffset, long endOffset, long maxFlushPoint)
-            throws IOException {
-        long flushPoint = 0;
-        for (long offset = startOffset; offset < endOffset; ) {
-            ByteBuf packets = replica.readPackets(offset, (int) (endOffset - offset));
-            for (int index = packets.readerIndex();
-                    index < packets.writerIndex();
-                    index += Packets.getPacketLength(packets, index)) {
-                offset = Packets.getEndOffset(packets, index);
-                if (Packets.isFlushPoint(packets, index) && offset <= maxFlushPoint) {
-                    flushPoint = offset;
-                }
+    private FenceResult listIntactExtents() throws IOException {
+        Progress prefix = readIntactPackets(extent.getStartOffset(), extent.getEndOffset());
+        ReplicaDamage.Builder damage = ReplicaDamage.newBuilder();
+        for (long offset = prefix.getEndOffset(); offset < extent.getEndOffset(); ) {
+            Progress laterExtent = damage.getLaterExtentsCount() < MAX_EXTENT_COUNT ? findExtentAfter(offset) : null;
+            if (laterExtent == null) {
+                damage.setTail(Tail.DAMAGED);
+                break;
             }
-            packets.release();
+            damage.addLaterExtents(laterExtent);
+            offset = laterExtent.getEndOffset();
         }
-        return flushPoint;
+        return FenceResult.newBuilder()
+                .setDurable(prefix)
+                .setDamage(damage.setHasReadError(readErrorCount > 0))
+                .build();
+    }
+
+    /** A damaged packet's length is unknown, so this probes at growing distances, and then reads backwards to the damage. */
+    private @Nullable Progress findExtentAfter(long damagedOffset) throws IOException {
+        long lastOffset = extent.getEndOffset() - 1;
+        long offset = damagedOffset;
+        while (offset < lastOffset && readErrorCount < MAX_READ_ERROR_COUNT) {
+            long minStepBytes = readErrorCount > 0 ? Packets.MAX_PAYLOAD_BYTES : MIN_PROBE_STEP_BYTES;
+            offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), lastOffset);
+            Progress packets = readIntactPackets(offset, extent.getEndOffset());
+            if (packets.getEndOffset() > offset) {
+                return prependIntactPackets(packets.toBuilder(), damagedOffset);
+            }
+        }
+        return null;
+    }
+
+    private Progress prependIntactPackets(Progress.Builder packets, long minOffset) throws IOException {
+        while (packets.getStartOffset() > minOffset) {
+            Progress previous = readIntactPackets(packets.getStartOffset() - 1, packets.getStartOffset());
+            if (previous.getEndOffset() < packets.getStartOffset()) {
+                break;
+            }
+            packets.setStartOffset(previous.getStartOffset())
+                    .setFlushPoint(Math.max(packets.getFlushPoint(), previous.getFlushPoint()));
+        }
+        return packets.build();
+    }
+
+    /** Returns the extent of the packets with bytes in the range, up to the first damaged one and within the sealed extent. */
+    private Progress readIntactPackets(long startOffset, long endOffset) throws IOException {
+        Progress.Builder result = Progress.newBuilder().setStartOffset(startOffset);
+        long offset = startOffset;
+        try {
+            while (offset < endOffset) {
+                ByteBuf packets =
+                        replica.readPackets(offset, (int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES));
+                result.setStartOffset(Math.clamp(
+                        Packets.getStartOffset(packets, packets.readerIndex()),
+                        extent.getStartOffset(),
+                        result.getStartOffset()));
+                for (int index = packets.readerIndex();
+                        index < packets.writerIndex();
+                        index += Packets.getPacketLength(packets, index)) {
+                    offset = Packets.getEndOffset(packets, index);
+                    if (Packets.isFlushPoint(packets, index) && offset <= maxFlushPoint) {
+                        result.setFlushPoint(offset);
+                    }
+                }
+                packets.release();
+            }
+        } catch (DamagedReplicaException e) {
+            if (e.getCause() != null) {
+                readErrorCount++;
+            }
+        }
+        return result.setEndOffset(Math.min(offset, extent.getEndOffset())).build();
     }
 }

@@ -13,6 +13,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -38,17 +39,18 @@ final class ChunkRecovery {
     private final List<Member> members = new ArrayList<>();
     private final List<FinishedCopy> finishedCopies = new ArrayList<>();
     private final CopyAttempts copyAttempts = new CopyAttempts();
-    private long maxFlushPoint;
+    private final FenceReplica.Builder fence;
 
     ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
         this.version = version;
         chunkId = new ChunkId(fileId, chunk.getChunkIndex());
         pipelineId = chunk.getPipelineId();
+        fence = FenceReplica.newBuilder().setPipelineId(pipelineId).setVersion(version);
         chunk.getMemberStorageIdsList().forEach(storageId -> members.add(new Member(storageId)));
     }
 
-    /** Asks the {@code holders} of a sealed replica for its extent and last flush point. Those fences change nothing. */
+    /** Asks the {@code holders} of a sealed replica for its extent and last flush point. Those fences change no packet. */
     static ChunkRecovery createSealedQuery(
             LeaderScope scope, ChunkId chunkId, long version, List<ReportStream> holders) {
         AddChunk.Builder chunk =
@@ -59,7 +61,28 @@ final class ChunkRecovery {
 
     /** Makes the holders of a sealed replica ignore the flush points above {@code offset}. */
     void limitFlushPoint(long offset) {
-        maxFlushPoint = offset;
+        fence.setMaxFlushPoint(offset);
+    }
+
+    /**
+     * An earlier restore can have sealed replicas of one version with different extents. This makes those that are too short
+     * for {@code seal} mark themselves corrupt, and returns whether copies have made up for them.
+     */
+    boolean excludeShortReplicas(ChunkSeal seal) {
+        List<Member> shortMembers =
+                members.stream().filter(member -> member.isShort(seal)).toList();
+        Progress requiredExtent = Progress.newBuilder()
+                .setStartOffset(seal.getStartOffset())
+                .setEndOffset(seal.getEndOffset())
+                .build();
+        if (!shortMembers.isEmpty() && !fence.getRequiredExtent().equals(requiredExtent)) {
+            fence.setRequiredExtent(requiredExtent);
+            shortMembers.forEach(Member::reset);
+            fenceMembers();
+            return false;
+        }
+        return !fence.getRequiredExtent().equals(requiredExtent)
+                || listHolders(seal).size() >= Math.min(members.size(), Protocols.REPLICA_COUNT);
     }
 
     boolean isSealedQuery() {
@@ -96,7 +119,7 @@ final class ChunkRecovery {
                     || (member.stream != null && scope.getNanos() - member.fenceNanos < FENCE_RETRY_TIMEOUT_NANOS)) {
                 continue;
             }
-            if (scope.commands().addFence(stream, chunkId, pipelineId, version, maxFlushPoint)) {
+            if (scope.commands().addFence(stream, chunkId, fence)) {
                 if (member.stream == null) {
                     member.firstFenceNanos = scope.getNanos();
                 }
@@ -291,12 +314,14 @@ final class ChunkRecovery {
                 });
     }
 
-    /** Returns the servers whose replica of this chunk id has packets that did not come from this pipeline. */
+    /** Returns the servers whose replica of this chunk id has packets that did not come from this pipeline, or is sealed and intact. */
     private List<ServerState> listHoldersOfOtherData() {
         return scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
                 .filter(replica -> replica.hasData() && !replica.isDuplicate())
-                .filter(replica -> replica.getState() != ReplicaState.UNSEALED
-                        || replica.report().getPipelineId() != pipelineId)
+                .filter(replica -> isSealedQuery()
+                        ? replica.getState() != ReplicaState.CORRUPT || replica.getVersion() != version
+                        : replica.getState() != ReplicaState.UNSEALED
+                                || replica.report().getPipelineId() != pipelineId)
                 .map(replica -> replica.stream().getServer())
                 .toList();
     }
@@ -351,6 +376,14 @@ final class ChunkRecovery {
             return answer != null
                     && !answer.getIsContinuous()
                     && (!coversSeal(answer.getDurable(), seal) || (lacksVersion() && !equals(bestSource)));
+        }
+
+        /** Returns whether the member's sealed replica ends before {@code seal} does, or starts after it. */
+        boolean isShort(ChunkSeal seal) {
+            return answer != null
+                    && answer.getIsPresent()
+                    && !answer.hasDamage()
+                    && !coversSeal(answer.getDurable(), seal);
         }
 
         boolean holdsExtent(Progress extent) {

@@ -170,10 +170,12 @@ final class FileRecovery {
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
-            // The close may make uncommitted bytes visible. Those of a sealed replica were visible in the lost log.
-            if (!chunk.isSealedQuery()
-                    && (chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
-                            || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal)))) {
+            // The close may make uncommitted bytes visible. Those that all sealed replicas hold were visible in the
+            // lost log.
+            if (chunk.isSealedQuery()
+                    ? !chunk.excludeShortReplicas(seal)
+                    : chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
+                            || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal))) {
                 isReplicated = false;
                 if (copies != null) {
                     chunk.startCopy(seal, copies, onCopyEnd);

@@ -56,10 +56,16 @@ final class RestoredChunks {
         long interruptedEpoch = requireNonNull(file.lease()).interruptedEpoch();
         List<TrackedReplica> sealedReplicas = replicas.stream()
                 .filter(replica -> !areOfDifferentLeases(replica.getVersion(), interruptedEpoch))
+                .filter(replica -> getEpochGeneration(replica.getVersion()) >= getEpochGeneration(interruptedEpoch))
                 .filter(replica ->
                         replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
                 .toList();
-        OptionalLong sealedVersion = selectSealedVersion(sealedReplicas, pipelineVersion);
+        if (current != null && needsPipeline(current, chunk, replicas, sealedReplicas)) {
+            return !current.isSealedQuery() && current.getVersion() >= pipelineVersion
+                    ? current
+                    : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
+        }
+        OptionalLong sealedVersion = selectSealedVersion(sealedReplicas, pipelineVersion, interruptedEpoch);
         if (sealedVersion.isPresent()) {
             long version = sealedVersion.getAsLong();
             List<ReportStream> holders = sealedReplicas.stream()
@@ -76,13 +82,28 @@ final class RestoredChunks {
                 : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
     }
 
+    /** Returns whether the sealed replicas are too damaged for a decision, and a pipeline member has missed their seal. */
+    private static boolean needsPipeline(
+            ChunkRecovery current, AddChunk chunk, List<TrackedReplica> replicas, List<TrackedReplica> sealedReplicas) {
+        ChunkEvidence evidence = current.getEvidence();
+        return !sealedReplicas.isEmpty()
+                && sealedReplicas.stream().allMatch(replica -> replica.getState() == ReplicaState.CORRUPT)
+                && (!current.isSealedQuery() || (evidence.isComplete() && !evidence.isEndProven()))
+                && replicas.stream()
+                        .anyMatch(replica -> replica.getState() == ReplicaState.UNSEALED
+                                && replica.report().getPipelineId() == chunk.getPipelineId());
+    }
+
     /**
      * Other restores may have given the same chunk index to other bytes. A writer of a later generation than the restored
      * log's did so, and one of an earlier generation than the pipeline's. Release 0.2.0 gave the chunks of a restored
      * recovery the last epoch of a generation, and cut them, so those come last.
      */
-    private OptionalLong selectSealedVersion(List<TrackedReplica> sealedReplicas, long pipelineVersion) {
-        int restoredGeneration = scope.state().getIdAllocator().getPreviousGeneration();
+    private OptionalLong selectSealedVersion(
+            List<TrackedReplica> sealedReplicas, long pipelineVersion, long interruptedEpoch) {
+        int restoredGeneration = interruptedEpoch == 0
+                ? scope.state().getIdAllocator().getPreviousGeneration()
+                : getEpochGeneration(interruptedEpoch);
         OptionalLong writtenVersion = sealedReplicas.stream()
                 .mapToLong(TrackedReplica::getVersion)
                 .filter(version -> !isLastEpoch(version) && getEpochGeneration(version) <= restoredGeneration)

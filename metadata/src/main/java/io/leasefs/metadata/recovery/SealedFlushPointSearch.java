@@ -1,9 +1,17 @@
 package io.leasefs.metadata.recovery;
 
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +24,7 @@ final class SealedFlushPointSearch {
 
     private final LeaderScope scope;
     private final FileInode file;
+    private final List<FenceResult> answers = new ArrayList<>();
 
     /** The end of the chunks that may still hold the flush point. */
     private long endOffset;
@@ -46,9 +55,14 @@ final class SealedFlushPointSearch {
         if (query == null || query.getChunkIndex() != answer.getChunkIndex() || !answer.getIsPresent()) {
             return;
         }
+        answers.add(answer);
+        Progress extent = new ChunkEvidence(answer.getChunkIndex(), answers, false).selectExtent();
+        if (extent.getEndOffset() < endOffset) {
+            return;
+        }
         // Only a server of an earlier release exceeds the query's limit. The chunk's end is then the best estimate,
         // because a recovery cuts at a flush point.
-        flushPoint = Math.min(answer.getDurable().getFlushPoint(), endOffset);
+        flushPoint = Math.min(extent.getFlushPoint(), endOffset);
         endOffset = file.extents().getStartOffset(answer.getChunkIndex());
         query = null;
     }
@@ -59,16 +73,27 @@ final class SealedFlushPointSearch {
         }
         if (query == null || !query.expectsAnswer(ANSWER_TIMEOUT_NANOS)) {
             int chunkIndex = getChunkIndex();
+            answers.clear();
             query = ChunkRecovery.createSealedQuery(
                     scope,
                     new ChunkId(file.id(), chunkIndex),
                     file.extents().getVersion(chunkIndex),
-                    scope.replicas()
-                            .getReplicas(new ChunkId(file.id(), chunkIndex))
-                            .sealedHolders());
+                    listHolders(chunkIndex));
             // A replica is longer than its chunk if a recovery has cut the chunk, or a restore has kept all packets.
             query.limitFlushPoint(endOffset);
         }
         query.fenceMembers();
+    }
+
+    /** Includes the holders of corrupt replicas, whose intact packets may cover the chunk together. */
+    private List<ReportStream> listHolders(int chunkIndex) {
+        ChunkReplicas replicas = scope.replicas().getReplicas(new ChunkId(file.id(), chunkIndex));
+        return Stream.concat(
+                        replicas.sealedHolders().stream(),
+                        replicas.trackedReplicas().stream()
+                                .filter(replica -> replica.getState() == ReplicaState.CORRUPT)
+                                .map(TrackedReplica::stream))
+                .distinct()
+                .toList();
     }
 }

@@ -75,7 +75,7 @@ final class ChunkReconciler {
             removeUnloggedReplicas(chunkId, file, unknownReplicas);
             unknown.skipLostChunk(chunkId, file, unknownReplicas);
         } else if (file.findOpenChunk(chunkId.chunkIndex()) == null) {
-            var chunk = new SealedChunkState(file, chunkId.chunkIndex(), replicas);
+            var chunk = new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
             unknownReplicas = chunk.unknownReplicas;
             sealReplicas(chunkId, chunk);
             if (isViewComplete.getAsBoolean()) {

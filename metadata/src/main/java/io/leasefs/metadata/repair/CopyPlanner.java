@@ -101,7 +101,10 @@ final class CopyPlanner {
             return false;
         }
         var chunk = new SealedChunkState(
-                file, chunkId.chunkIndex(), scope.replicas().getReplicas(chunkId));
+                scope.term().getGeneration(),
+                file,
+                chunkId.chunkIndex(),
+                scope.replicas().getReplicas(chunkId));
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
         chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
         holders.addAll(chunk.drainingHolders);

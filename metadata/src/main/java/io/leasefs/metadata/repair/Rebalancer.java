@@ -188,7 +188,8 @@ final class Rebalancer {
                         && !isThrottled(source)
                         && !deletes.isPending(target.getServer().getStorageId(), chunkId)
                         && ReplicaPlacer.allowsMove(holders, source.getServer(), target.getServer())) {
-                    var chunk = new SealedChunkState(file, chunkId.chunkIndex(), replicas);
+                    var chunk =
+                            new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
                     tryStartMove(chunkId, chunk, holders, new Move(source.getServer(), target.getServer()));
                     return;
                 }

@@ -52,7 +52,7 @@ final class SealedChunkState {
     /** Replicas that a lost part of the log may have issued, or of whose bytes it may have listed more. Only an operator deletes them. */
     final List<TrackedReplica> unknownReplicas = new ArrayList<>();
 
-    SealedChunkState(FileInode file, int chunkIndex, ChunkReplicas replicas) {
+    SealedChunkState(int currentGeneration, FileInode file, int chunkIndex, ChunkReplicas replicas) {
         this.file = file;
         startOffset = file.extents().getStartOffset(chunkIndex);
         endOffset = file.extents().getEndOffset(chunkIndex);
@@ -71,7 +71,12 @@ final class SealedChunkState {
         for (TrackedReplica replica : replicas.trackedReplicas()) {
             ReplicaState state = replica.getState();
             boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
-            if (getEpochGeneration(replica.getVersion()) != generation
+            // The log has no version of an empty chunk, and a lost log may have given its id to another file's chunk.
+            boolean mayBeOfLostFile = getEpochGeneration(replica.getVersion()) < currentGeneration
+                    && replica.hasData()
+                    && (isEmpty || areOfDifferentLeases(replica.getVersion(), version));
+            if (mayBeOfLostFile
+                    || getEpochGeneration(replica.getVersion()) != generation
                     || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)
                     || (areOfDifferentLeases(replica.getVersion(), version)
                             && replica.report().getDurable().getEndOffset() > 0)

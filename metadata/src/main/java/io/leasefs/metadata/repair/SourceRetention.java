@@ -74,7 +74,8 @@ final class SourceRetention {
 
     private int countConfirmedHolders(FileInode file, int chunkIndex) {
         var chunkId = new ChunkId(file.id(), chunkIndex);
-        var chunk = new SealedChunkState(file, chunkIndex, scope.replicas().getReplicas(chunkId));
+        var chunk = new SealedChunkState(
+                scope.term().getGeneration(), file, chunkIndex, scope.replicas().getReplicas(chunkId));
         return listConfirmedHolders(chunkId, chunk).size();
     }
 

@@ -39,16 +39,14 @@ public final class CommandSender {
 
     /** Adds a fence, as {@link #addCommand} does. */
     public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version) {
-        return addFence(stream, chunkId, pipelineId, version, 0);
+        return addFence(
+                stream,
+                chunkId,
+                FenceReplica.newBuilder().setPipelineId(pipelineId).setVersion(version));
     }
 
-    public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version, long maxFlushPoint) {
-        FenceReplica.Builder fence = FenceReplica.newBuilder()
-                .setFileId(chunkId.fileId())
-                .setChunkIndex(chunkId.chunkIndex())
-                .setPipelineId(pipelineId)
-                .setVersion(version)
-                .setMaxFlushPoint(maxFlushPoint);
+    public boolean addFence(ReportStream stream, ChunkId chunkId, FenceReplica.Builder fence) {
+        fence.setFileId(chunkId.fileId()).setChunkIndex(chunkId.chunkIndex());
         return addCommand(stream, command -> command.addFences(fence));
     }
 

@@ -749,17 +749,6 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         flipBit(server, getPattern(recording, offset), 0);
     }
 
-    /** Flips a bit at {@code distance} from each stored copy of {@code pattern}. */
-    private static void flipBit(SimulatedChunkServer server, byte[] pattern, int distance) {
-        SimulatedDisk disk = findDisk(server, pattern);
-        for (String path : disk.listFileSizes().keySet()) {
-            int position = Bytes.indexOf(disk.readFile(path), pattern);
-            if (position >= 0) {
-                disk.flipBit(path, position + distance);
-            }
-        }
-    }
-
     /** Overwrites the sector in which each stored copy of {@code pattern} starts with zeros. */
     private static void zeroSector(SimulatedChunkServer server, byte[] pattern) throws IOException {
         SimulatedDisk disk = findDisk(server, pattern);

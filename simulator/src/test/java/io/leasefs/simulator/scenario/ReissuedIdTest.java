@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
@@ -17,10 +18,12 @@ import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All metadata servers start from old directories, and issue a lost file's id again before its chunk servers connect. */
 class ReissuedIdTest {
@@ -105,6 +108,54 @@ class ReissuedIdTest {
         cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
 
         assertThat(cluster.createClient().readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    /** The new file's close seals its reserved chunks empty, and the lost file has bytes at those indexes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsLostChunksAtTheIndexesOfEmptyOnes(boolean isLostFileClosed) throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        SimulatedClient.BlockingWriter writer = cluster.createClient().createFile(PATH);
+        byte[] firstBytes = cluster.generateBytes(12 * ScenarioFixture.CHUNK_BYTES);
+        writer.writeAndFlush(firstBytes);
+        byte[] expectedBytes = Bytes.concat(firstBytes, writeBytes(writer, isLostFileClosed));
+        ByteString backup = cluster.takeBackup();
+        int lostChunkCount = cluster.getFile(PATH).chunkCount();
+        startFromImage(oldImage, 0);
+        SimulatedClient client = cluster.createClient();
+        writeBytes(client.createFile(PATH), true);
+        // A lost replica beyond the new file's chunks would give that file an epoch of the next generation.
+        while (cluster.getFile(PATH).chunkCount() < 2 * lostChunkCount) {
+            SimulatedClient.BlockingWriter appender = client.appendFile(PATH);
+            writeBytes(appender, false);
+            appender.closeFile();
+        }
+        assertThat(cluster.getFile(PATH).extents().isEmpty(2)).isTrue();
+        startLostHoldersAndAcceptLoss();
+
+        cluster.restoreBackup(backup);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.createClient().readFile(PATH))
+                .hasSameSizeAs(expectedBytes)
+                .isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void keepsCorruptReplicasOfLostFile() throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), true);
+        lostHolders.forEach(server -> ScenarioFixture.flipBit(server, lostBytes, lostBytes.length - 1));
+        assertThatThrownBy(() -> cluster.createClient().readFile(PATH)).isInstanceOf(LeaseFsException.class);
+        startFromImage(oldImage, 0);
+        writeBytes(cluster.createClient().createFile(PATH), true);
+
+        startLostHoldersAndAcceptLoss();
+
+        byte[] intactBytes = Arrays.copyOf(lostBytes, lostBytes.length - 1);
+        assertThat(lostHolders)
+                .allMatch(server ->
+                        ScenarioFixture.findStoredBytes(server, intactBytes).isPresent());
     }
 
     @Test

@@ -55,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest {
     private static final String PATH = "/recording";
     private static final int CHUNK_BYTES = 150_000;
+    private static final int PATTERN_BYTES = 32;
     private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withSettings(
             new MetadataSettings(
                     CHUNK_BYTES,
@@ -182,6 +183,109 @@ class RestoreTest {
         listDisks(0).forEach(disk -> disk.setOpenFault(_ -> null));
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    /** With {@code isMostlyDamaged}, each packet is intact in one replica only. */
+    @ParameterizedTest
+    @CsvSource({"1000, 3, false", "40000, 3, false", "10000, 9, true"})
+    void mergesSealedReplicasThatAreDamagedInDifferentPackets(int packetBytes, int packetCount, boolean isMostlyDamaged)
+            throws IOException {
+        startRecording(1);
+        for (int index = 0; index < packetCount; index++) {
+            flushBytes(packetBytes);
+        }
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        closeAndBackUp();
+        for (int index = 0; index < packetCount; index++) {
+            flipBit(pipeline.get(index % 3), index * packetBytes);
+            if (isMostlyDamaged) {
+                flipBit(pipeline.get((index + 1) % 3), index * packetBytes);
+            }
+        }
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void waitsIfTheLastPacketOfEverySealedReplicaIsDamaged() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        closeAndBackUp();
+        pipeline.forEach(server -> flipBit(server, 1000));
+
+        cluster.restoreBackup(backup);
+        runForSeconds(30);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(writtenBytes, 1000));
+    }
+
+    @Test
+    void recoversFromUnsealedReplicasIfTheOnlySealedOneIsDamaged() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.subList(1, 3).forEach(SimulatedNode::crashProcess);
+        closeAndBackUp();
+        flipBit(pipeline.getFirst(), 0);
+
+        cluster.restoreBackup(backup);
+        pipeline.subList(1, 3).forEach(SimulatedNode::startProcess);
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void secondRestoreCopiesAFlushThatOneSealedReplicaHolds(int serverCount) throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, serverCount));
+        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
+
+        cluster.restoreBackup(flush.backup());
+        cluster.waitUntil(() -> cluster.getCommittedState().getIdAllocator().getGeneration() == 2);
+        cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
+        replaceDisks(flush.pipeline().subList(0, 2));
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void shortSealedReplicaDoesNotCountAfterSecondRestore() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 12));
+        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
+
+        restoreBackup(flush.backup());
+
+        assertThreeHoldersStoreTheLastBytes();
+    }
+
+    @Test
+    @ExpectedFailure("A short sealed replica counts as whole if its server is absent during a second restore")
+    void shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
+        List<SimulatedChunkServer> shortHolders = flush.pipeline().subList(1, 3);
+        shortHolders.forEach(SimulatedNode::crashProcess);
+
+        cluster.restoreBackup(flush.backup());
+        runForSeconds(5);
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance()));
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        runForSeconds(20);
+        shortHolders.forEach(SimulatedNode::startProcess);
+
+        assertThreeHoldersStoreTheLastBytes();
     }
 
     @Test
@@ -312,10 +416,7 @@ class RestoreTest {
         restoreBackup(cluster.takeBackup());
         client.appendFile(PATH).closeFile();
         cluster.getNetwork().holdMessages(Envelope.matchMessage(ReadRequest.class, _ -> true));
-        for (SimulatedChunkServer holder : cluster.listSealedReplicaHolders(chunkId)) {
-            holder.replaceDisks(holder.getDisks());
-            holder.startProcess();
-        }
+        replaceDisks(cluster.listSealedReplicaHolders(chunkId));
         staleServer.startProcess();
         runForSeconds(10);
         assertThat(getStatus().getStorage().getUnknownReplicaCount()).isPositive();
@@ -353,7 +454,7 @@ class RestoreTest {
 
     @Test
     void returningDisksDoNotDisplaceANewAppend() throws IOException {
-        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        LostAppend lost = appendAfterRestoreWithOfflineDisks(0);
         writerClient.crashProcess();
 
         lost.disks().forEach(disk -> disk.setFailed(false));
@@ -365,7 +466,7 @@ class RestoreTest {
 
     @Test
     void writerContinuesInChunksOfALostAppend() throws IOException {
-        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        LostAppend lost = appendAfterRestoreWithOfflineDisks(0);
         lost.disks().forEach(disk -> disk.setFailed(false));
         runForSeconds(5);
 
@@ -381,8 +482,23 @@ class RestoreTest {
     }
 
     @Test
+    void reservedChunksDoNotTakeTheReplicasOfALostAppend() throws IOException {
+        LostAppend lost = appendAfterRestoreWithOfflineDisks(4);
+        runForSeconds(2);
+        assertThat(cluster.getFile(PATH).getOpenChunks()).hasSizeGreaterThan(1);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        lost.disks().forEach(disk -> disk.setFailed(false));
+        runForSeconds(30);
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
     void replicaOfALostAppendAnswersNoReadOfANewOne() throws IOException {
-        LostAppend lost = appendAfterRestoreWithOfflineDisks();
+        LostAppend lost = appendAfterRestoreWithOfflineDisks(0);
         AsyncReader reader = cluster.waitForResult(client.getAsyncClient().openFile(PATH));
         writerClient.crashProcess();
         List<SimulatedDisk> newDisks = listDisks(1);
@@ -457,13 +573,16 @@ class RestoreTest {
     private record LostAppend(ByteString backup, ByteString bytes, List<SimulatedDisk> disks) {}
 
     /** Restores a backup from before an append while the disks of that append are offline, and appends other bytes. */
-    private LostAppend appendAfterRestoreWithOfflineDisks() throws IOException {
+    private LostAppend appendAfterRestoreWithOfflineDisks(int lostFlushCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3).withLayout(2, 3));
         setFailed(listDisks(1), true);
         writer = writerClient.createFile(PATH);
         writeBytes(1000);
         ByteString olderBackup = closeAndBackUp();
         writer = writerClient.appendFile(PATH);
+        for (int index = 0; index < lostFlushCount; index++) {
+            flushBytes(CHUNK_BYTES);
+        }
         writeBytes(45 * CHUNK_BYTES);
         var lost = new LostAppend(closeAndBackUp(), ByteString.copyFrom(writtenBytes), listDisks(0));
         cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
@@ -476,6 +595,48 @@ class RestoreTest {
         writtenBytes = Arrays.copyOf(writtenBytes, 1000);
         flushBytes(2000);
         return lost;
+    }
+
+    private record PartialFlush(ByteString backup, List<SimulatedChunkServer> pipeline) {}
+
+    /** Leaves three sealed replicas of one version. Only the head's has the last flush, which was not acknowledged. */
+    private PartialFlush restoreWithFlushOnTheHeadAlone() throws IOException {
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        var flush = new PartialFlush(cluster.takeBackup(), cluster.getPipeline(PATH));
+        cluster.getNetwork()
+                .holdMessages(Messages.APPEND.and(
+                        Messages.matchSource(flush.pipeline().getFirst())));
+        writeBytes(500);
+        var _ = writer.getAsyncWriter().flush();
+        cluster.runFor(Duration.ofMillis(10));
+        restoreBackup(flush.backup());
+        assertThat(client.readFile(PATH)).hasSize(1000);
+        return flush;
+    }
+
+    private void assertThreeHoldersStoreTheLastBytes() throws IOException {
+        runForSeconds(60);
+        assertThat(cluster.isFullyReplicated(PATH)).isTrue();
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(
+                new ChunkId(cluster.getFile(PATH).id(), 0));
+        byte[] fileBytes = client.readFile(PATH);
+        byte[] lastBytes = Arrays.copyOfRange(fileBytes, fileBytes.length - PATTERN_BYTES, fileBytes.length);
+        assertThat(holders)
+                .hasSize(3)
+                .allMatch(holder ->
+                        ScenarioFixture.findStoredBytes(holder, lastBytes).isPresent());
+    }
+
+    private void flipBit(SimulatedChunkServer server, int offset) {
+        ScenarioFixture.flipBit(server, Arrays.copyOfRange(writtenBytes, offset, offset + PATTERN_BYTES), 0);
+    }
+
+    private static void replaceDisks(List<SimulatedChunkServer> servers) {
+        for (SimulatedChunkServer server : servers) {
+            server.replaceDisks(server.getDisks());
+            server.startProcess();
+        }
     }
 
     private void setFailed(List<SimulatedDisk> disks, boolean isFailed) {

@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @ParameterizedClass(name = "{0} store, seed {1}")
 @MethodSource("listConfigurations")
-abstract class ScenarioFixture {
+public abstract class ScenarioFixture {
     static final String PATH = "/feeds/recording";
     static final MetadataSettings SETTINGS = ClusterOptions.DEFAULT.metadataSettings();
     static final int CHUNK_BYTES = (int) SETTINGS.chunkSizeBytes();
@@ -233,6 +233,17 @@ abstract class ScenarioFixture {
                         .anyMatch(path -> Bytes.indexOf(disk.readFile(path), pattern) >= 0))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Flips a bit at {@code distance} from each stored copy of {@code pattern}. */
+    public static void flipBit(SimulatedChunkServer server, byte[] pattern, int distance) {
+        SimulatedDisk disk = findDisk(server, pattern);
+        for (String path : disk.listFileSizes().keySet()) {
+            int position = Bytes.indexOf(disk.readFile(path), pattern);
+            if (position >= 0) {
+                disk.flipBit(path, position + distance);
+            }
+        }
     }
 
     /** Returns the path of the file in which {@code server} stores {@code bytes}, synced or not. */

@@ -3,22 +3,29 @@ package io.leasefs.simulator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClient.BlockingWriter;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.simulator.scenario.ScenarioFixture;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest extends StorageFixture {
     private final SimulatedClient writerClient = cluster.createClient();
@@ -131,6 +138,38 @@ class RecoveryTest extends StorageFixture {
 
     @Test
     void acceptedLossEndsAtTheLastFlushPointOfTheSealedChunks() throws IOException {
+        loseLoggedFlushPoint();
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void acceptedLossMergesSealedReplicasThatAreDamagedInDifferentPackets(int flushHolderIndex) throws IOException {
+        byte[] laterBytes = cluster.generateBytes(1000);
+        writer.writeAndFlush(laterBytes);
+        loseLoggedFlushPoint();
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(
+                new ChunkId(cluster.getFile(PATH).id(), 0));
+        for (SimulatedChunkServer holder : holders) {
+            byte[] pattern =
+                    Arrays.copyOf(holder.equals(holders.get(flushHolderIndex)) ? laterBytes : expectedBytes, 32);
+            ScenarioFixture.flipBit(holder, pattern, 0);
+        }
+        MessageRule copies = cluster.getNetwork().holdMessages(Envelope.matchMessage(ReadRequest.class, _ -> true));
+        cluster.crashLeader();
+        cluster.runFor(deadServerTimeout.multipliedBy(2));
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        copies.removeRule();
+        assertThat(client.readFile(PATH)).isEqualTo(Bytes.concat(expectedBytes, laterBytes));
+    }
+
+    /** Leaves a stuck recovery whose sealed chunks end within a flush. */
+    private void loseLoggedFlushPoint() throws IOException {
         MessageRule heldSeals = cluster.getNetwork()
                 .holdMessages(Envelope.matchMessage(
                         MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
@@ -154,10 +193,6 @@ class RecoveryTest extends StorageFixture {
         }
         cluster.runFor(deadServerTimeout.multipliedBy(2));
         assertThat(cluster.getFile(PATH).extents().getLength()).isBetween(expectedBytes.length + 1L, flushPoint - 1);
-
-        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
-
-        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
     @Test
