@@ -7,7 +7,8 @@ import io.leasefs.protocol.wire.InodeStatus;
  * The state of a file or directory.
  *
  * @param length the visible length, unless {@code isLengthLowerBound}
- * @param isLengthLowerBound set only in a listing or a prefix status, for an open file whose chunk servers did not answer in time
+ * @param isLengthLowerBound set only in a listing or a prefix status, for an open file whose chunk servers did not answer in time,
+ *     or that grew during the listing
  * @param isOpen a writer holds the lease, or the file is in recovery
  * @param chunkCount every chunk index issued so far, empty and open chunks included
  * @param health all zero, except in a listing that includes health

@@ -14,8 +14,12 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Reads statuses and listings. The leader knows only the logged length of an open file, so that file's chunk servers
@@ -45,7 +49,32 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                 .thenCompose(response -> resolveEntry(path, response.getStatus()));
     }
 
+    /**
+     * The page takes effect at the leader's last answer. A visible length never decreases, so a length that is known before
+     * that answer is a lower bound at that moment, and is exact if the file still has it afterwards. If a file is longer than
+     * its logged length, the page is therefore requested a second time.
+     */
     CompletableFuture<ListingPage> listDirectoryPage(
+            String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
+        Supplier<CompletableFuture<DirectoryPage>> pages =
+                () -> fetchPage(path, startAfterName, maxEntryCount, includeHealth);
+        return pages.get()
+                .thenCompose(page -> resolveLengths(page, Set.of()).thenCompose(lengths -> {
+                    if (page.getEntriesList().stream()
+                            .allMatch(inode -> getKnownLength(inode, lengths) == inode.getLength())) {
+                        return CompletableFuture.completedFuture(createPage(path, page, Map.of(), lengths));
+                    }
+                    Set<Long> unresolvedIds = page.getEntriesList().stream()
+                            .filter(inode -> inode.getIsOpen() && !lengths.containsKey(inode.getInodeId()))
+                            .map(InodeStatus::getInodeId)
+                            .collect(Collectors.toSet());
+                    return pages.get()
+                            .thenCompose(secondPage -> resolveLengths(secondPage, unresolvedIds)
+                                    .thenApply(laterLengths -> createPage(path, secondPage, lengths, laterLengths)));
+                }));
+    }
+
+    private CompletableFuture<DirectoryPage> fetchPage(
             String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
         return metadata.callLeader(MetadataRequest.newBuilder()
                         .setList(ListDirectory.newBuilder()
@@ -54,8 +83,7 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                                 .setMaxEntryCount(maxEntryCount)
                                 .setIncludeHealth(includeHealth)))
                 .thenApply(MetadataResponse::getListing)
-                .thenApply(page -> page.getIsDirectory() || startAfterName.isEmpty() ? page : EMPTY_LAST_PAGE)
-                .thenCompose(page -> resolveEntries(path, page));
+                .thenApply(page -> page.getIsDirectory() || startAfterName.isEmpty() ? page : EMPTY_LAST_PAGE);
     }
 
     CompletableFuture<List<FileStatus>> listDirectory(String path) {
@@ -71,16 +99,40 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                         : CompletableFuture.failedFuture(error));
     }
 
-    private CompletableFuture<ListingPage> resolveEntries(String path, DirectoryPage page) {
+    /** Returns the visible lengths of the open files by inode id, except for {@code skippedIds} and failed queries. */
+    private CompletableFuture<Map<Long, Long>> resolveLengths(DirectoryPage page, Set<Long> skippedIds) {
+        Map<Long, Long> lengths = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(page.getEntriesList().stream()
+                        .filter(inode -> inode.getIsOpen() && !skippedIds.contains(inode.getInodeId()))
+                        .map(inode -> readerGroups
+                                .get()
+                                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
+                                .thenAccept(status -> lengths.put(inode.getInodeId(), status.getLength())))
+                        .toArray(CompletableFuture[]::new))
+                .handle((ignored, error) -> lengths);
+    }
+
+    /** {@code earlierLengths} were resolved before {@code page} was requested, and {@code laterLengths} after it arrived. */
+    private static ListingPage createPage(
+            String path, DirectoryPage page, Map<Long, Long> earlierLengths, Map<Long, Long> laterLengths) {
         String prefix = path.endsWith("/") ? path : path + "/";
-        List<CompletableFuture<FileStatus>> entries = page.getEntriesList().stream()
-                .map(inode -> resolveEntry(page.getIsDirectory() ? prefix + inode.getName() : path, inode))
+        List<FileStatus> entries = page.getEntriesList().stream()
+                .map(inode -> {
+                    String entryPath = page.getIsDirectory() ? prefix + inode.getName() : path;
+                    if (!inode.getIsOpen()) {
+                        return FileStatus.fromInode(entryPath, inode, false);
+                    }
+                    long length = getKnownLength(inode, earlierLengths);
+                    boolean isLowerBound = laterLengths.getOrDefault(inode.getInodeId(), -1L) != length;
+                    return FileStatus.fromInode(
+                            entryPath, inode.toBuilder().setLength(length).build(), isLowerBound);
+                })
                 .toList();
-        return CompletableFuture.allOf(entries.toArray(CompletableFuture[]::new))
-                .thenApply(ignored -> new ListingPage(
-                        entries.stream().map(CompletableFuture::join).toList(),
-                        page.getHasMore(),
-                        page.getIsDirectory()));
+        return new ListingPage(entries, page.getHasMore(), page.getIsDirectory());
+    }
+
+    private static long getKnownLength(InodeStatus inode, Map<Long, Long> lengths) {
+        return Math.max(inode.getLength(), lengths.getOrDefault(inode.getInodeId(), 0L));
     }
 
     private CompletableFuture<FileStatus> resolveEntry(String path, InodeStatus inode) {
@@ -98,11 +150,11 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                         : FileStatus.fromInode(path, inode, true));
     }
 
-    /** Fails with {@code NOT_FOUND} if the file has left {@code path}, which then may never have had the resolved length. */
+    /** Fails with {@code NOT_FOUND} if the file has left {@code path}, which then may never have had the resolved status. */
     private CompletableFuture<InodeStatus> resolveAtPath(String path, InodeStatus loggedStatus, Duration timeout) {
         ReaderGroup group = readerGroups.get();
         return group.resolveStatus(loggedStatus.getInodeId(), timeout)
-                .thenCompose(status -> status.getLength() == loggedStatus.getLength()
+                .thenCompose(status -> status.equals(loggedStatus)
                         ? CompletableFuture.completedFuture(status)
                         : group.confirmPath(path, status.getInodeId())
                                 .thenCompose(isConfirmed -> isConfirmed

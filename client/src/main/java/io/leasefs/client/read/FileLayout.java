@@ -29,6 +29,7 @@ final class FileLayout {
     private AccessGrant grant = AccessGrant.getDefaultInstance();
     private final AtomicLong length = new AtomicLong();
     private volatile long firstLoggedLength = -1;
+    private volatile boolean hasStatusChanged;
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
 
@@ -51,6 +52,11 @@ final class FileLayout {
         return getLength() == firstLoggedLength;
     }
 
+    /** Returns whether the open flag or the modification time has changed since the first chunk list. */
+    boolean hasStatusChanged() {
+        return hasStatusChanged;
+    }
+
     boolean isFileOpen() {
         return isFileOpen;
     }
@@ -63,6 +69,9 @@ final class FileLayout {
     void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
         if (firstLoggedLength < 0) {
             firstLoggedLength = list.getStatus().getLength();
+        } else if (isFileOpen != list.getStatus().getIsOpen()
+                || modificationTimeMillis != list.getStatus().getModificationTimeMillis()) {
+            hasStatusChanged = true;
         }
         addSealedChunks(list, provenLength);
         openExtents

@@ -132,7 +132,7 @@ public final class ReaderGroup {
         var layout = new FileLayout();
         CompletableFuture<AsyncReader> attempt = startReader(request, layout, acceptsLowerBound);
         result.whenComplete((reader, error) -> attempt.cancel(false));
-        attempt.thenCompose(reader -> layout.hasFirstLength()
+        attempt.thenCompose(reader -> layout.hasFirstLength() && !layout.hasStatusChanged()
                         ? CompletableFuture.completedFuture(true)
                         : confirmPath(path, reader.getFileId()))
                 .whenComplete((isConfirmed, error) -> {

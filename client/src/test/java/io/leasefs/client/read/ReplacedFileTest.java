@@ -2,6 +2,7 @@ package io.leasefs.client.read;
 
 import static io.leasefs.testkit.Envelope.matchMessage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.simulation.SimulatedClient;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A reader's call takes several round trips, between which the file may be replaced or reopened. */
@@ -62,6 +64,77 @@ class ReplacedFileTest {
         assertThat(cluster.waitForResult(status).length()).isEqualTo(7);
         assertThat(cluster.waitForResult(reader).getLength()).isEqualTo(7);
         assertThat(cluster.waitForResult(listing).getFirst().length()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void statusNeverShowsCloseThatFollowedRename() throws IOException {
+        FileStatus status =
+                callDuringRenameAndClose(() -> readerClient.getAsyncClient().getStatus(PATH));
+
+        assertThat(status.length()).isEqualTo(7);
+    }
+
+    @Test
+    void readerNeverShowsCloseThatFollowedRename() throws IOException {
+        AsyncReader reader =
+                callDuringRenameAndClose(() -> readerClient.getAsyncClient().openFile(PATH));
+
+        assertThat(reader.getLength()).isEqualTo(7);
+    }
+
+    @Test
+    void pageWithClosedFileIncludesFileCreatedBeforeTheClose() throws IOException {
+        BlockingWriter writer = writerClient.createFile("/1");
+        writer.writeAndFlush(cluster.generateBytes(10));
+        MessageRule heldQueries = holdQueries();
+        CompletableFuture<List<FileStatus>> listing =
+                readerClient.getAsyncClient().listDirectory("/");
+        cluster.waitUntil(() -> heldQueries.getMatchCount() > 0);
+        writerClient.createFile("/2");
+        writer.closeFile();
+        heldQueries.removeRule();
+
+        assertThat(cluster.waitForResult(listing))
+                .extracting(FileStatus::path, FileStatus::isOpen, FileStatus::length, FileStatus::isLengthLowerBound)
+                .containsExactly(tuple("/1", false, 10L, false), tuple("/2", true, 0L, false));
+    }
+
+    @Test
+    void pageMarksLengthThatChangesWhileItsNamesAreRead() throws IOException {
+        BlockingWriter writer = writerClient.createFile("/1");
+        writer.writeAndFlush(cluster.generateBytes(10));
+        MessageRule heldQueries = holdQueries();
+        CompletableFuture<List<FileStatus>> listing =
+                readerClient.getAsyncClient().listDirectory("/");
+        cluster.waitUntil(() -> heldQueries.getMatchCount() > 0);
+        MessageRule heldPage =
+                cluster.getNetwork().holdMessages(matchMessage(MetadataResponse.class, MetadataResponse::hasListing));
+        heldQueries.removeRule();
+        cluster.waitUntil(() -> heldPage.getMatchCount() > 0);
+        writerClient.createFile("/2");
+        writer.writeAndFlush(cluster.generateBytes(5));
+        heldPage.removeRule();
+
+        assertThat(cluster.waitForResult(listing))
+                .extracting(FileStatus::path, FileStatus::length, FileStatus::isLengthLowerBound)
+                .containsExactly(tuple("/1", 10L, true));
+    }
+
+    /** During {@code call}, the file is renamed, replaced by one of 7 bytes, and closed at its logged length. */
+    private <T> T callDuringRenameAndClose(Supplier<CompletableFuture<T>> call) throws IOException {
+        BlockingWriter writer = writerClient.createFile(PATH);
+        cluster.waitForResult(writer.getAsyncWriter().reserveChunks());
+        MessageRule heldQueries = holdQueries();
+        CompletableFuture<T> result = call.get();
+        cluster.waitUntil(() -> heldQueries.getMatchCount() > 0);
+        cluster.waitForResult(writerClient.getAsyncClient().renamePath(PATH, "/renamed", false));
+        writerClient.writeFile(PATH, cluster.generateBytes(7));
+        writer.closeFile();
+        return cluster.waitForResult(result);
+    }
+
+    private MessageRule holdQueries() {
+        return cluster.getNetwork().holdMessages(matchMessage(PipelineRequest.class, PipelineRequest::hasQuery));
     }
 
     @Test
