@@ -195,10 +195,17 @@ public final class ClusterFileSystem implements FuseOperations {
     private FileStatus getProvenEntryStatus(long directoryId, String name) throws IOException {
         while (true) {
             FileStatus status = client.getEntryStatus(directoryId, name);
+            if (!status.isOpen()) {
+                return status;
+            }
             try {
-                return status.isOpen() ? client.getProvenFileStatus(status.inodeId()) : status;
+                FileStatus provenStatus = client.getProvenFileStatus(status.inodeId());
+                // The file may have reached provenStatus only after a rename.
+                if (client.getEntryStatus(directoryId, name).inodeId() == status.inodeId()) {
+                    return provenStatus;
+                }
             } catch (NotFoundException _) {
-                // The file was deleted after the first answer, and another may have its name.
+                // The file was deleted or renamed after the first answer, and another may have its name.
             }
         }
     }

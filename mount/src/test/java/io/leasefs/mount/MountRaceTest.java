@@ -14,6 +14,7 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,12 +24,19 @@ import java.lang.foreign.Linker;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +50,9 @@ class MountRaceTest {
 
     /** By the name of an operation: what runs once, before its next reply. */
     private final Map<String, Executable> hooks = new ConcurrentHashMap<>();
+
+    /** By the name of an operation: what runs before each of its replies. */
+    private final Map<String, Executable> repeatedHooks = new ConcurrentHashMap<>();
 
     private EmbeddedCluster cluster;
     private LeaseFsClient client;
@@ -61,6 +72,7 @@ class MountRaceTest {
                 if (hook != null) {
                     hook.execute();
                 }
+                repeatedHooks.getOrDefault(method.getName(), () -> {}).execute();
                 return result;
             } catch (InvocationTargetException error) {
                 throw error.getCause();
@@ -135,6 +147,102 @@ class MountRaceTest {
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
         }
+    }
+
+    @Test
+    void lookupConfirmsNameAfterResolvingOpenFile() throws Exception {
+        LeaseFsOutputStream output = client.createFile("/live");
+        output.write(7);
+        output.flush();
+        cluster.getChunkServers().forEach(ChunkServerNode::close);
+        var fileSystem = new ClusterFileSystem(client, FilePath.ROOT, Long.MAX_VALUE, false);
+        try {
+            while (true) {
+                var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "live"));
+                Thread thread = Thread.ofPlatform().start(lookup);
+                while (!isResolvingLength(thread) && !lookup.isDone()) {
+                    Thread.sleep(1);
+                }
+                client.renamePath("/live", "/renamed", false);
+                client.createDirectory("/live", false);
+                if (isResolvingLength(thread)) {
+                    assertThat(lookup.get().isDirectory()).isTrue();
+                    return;
+                }
+                // The lookup's timeout of 1 s expired before the edits completed, so either result is valid.
+                thread.join();
+                client.deletePath("/live", false);
+                client.renamePath("/renamed", "/live", false);
+            }
+        } finally {
+            output.abort();
+        }
+    }
+
+    /** 16 reads exceed the kernel's default limit of background requests, and 200 exceed the idle threads. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 200})
+    void blockedReadsDoNotDelayAnotherFile(int readerCount) throws Exception {
+        int strideBytes = 32 << 10;
+        try (LeaseFsOutputStream blocked = client.createFile("/blocked");
+                LeaseFsOutputStream healthy = client.createFile("/healthy")) {
+            blocked.write(new byte[(readerCount + 1) * strideBytes]);
+            healthy.write(7);
+        }
+        var readsBlocked = new CountDownLatch(readerCount);
+        var readsReleased = new CountDownLatch(1);
+        repeatedHooks.put("readFile", () -> {
+            readsBlocked.countDown();
+            readsReleased.await();
+        });
+        try (var readers = Executors.newCachedThreadPool()) {
+            try {
+                for (int index = 1; index <= readerCount; index++) {
+                    int offset = index * strideBytes;
+                    var _ = readers.submit(() -> {
+                        try (FileChannel file = FileChannel.open(mount.resolve("blocked"))) {
+                            return file.read(ByteBuffer.allocate(1), offset);
+                        }
+                    });
+                }
+                assertThat(readsBlocked.await(20, TimeUnit.SECONDS))
+                        .as("every read reaches the mount")
+                        .isTrue();
+                repeatedHooks.clear();
+
+                assertThat(readers.submit(() -> Files.readAllBytes(mount.resolve("healthy")))
+                                .get(20, TimeUnit.SECONDS))
+                        .containsExactly(7);
+            } finally {
+                readsReleased.countDown();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure("on the mount, \"..\" of a moved directory is its old parent until its new path is looked up")
+    void parentOfMovedDirectoryIsItsNewParent() throws Throwable {
+        client.createDirectory("/inbox/job", true);
+        client.createDirectory("/archive/notes", true);
+        try (Arena arena = Arena.ofConfined()) {
+            Object descriptor = callFunction(
+                    "open",
+                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+                    arena.allocateFrom(mount + "/inbox/job"),
+                    0);
+            try {
+                client.renamePath("/inbox/job", "/archive/job", false);
+
+                assertThat(Path.of("/proc/self/fd/" + descriptor + "/../notes")).isDirectory();
+            } finally {
+                callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
+            }
+        }
+    }
+
+    private static boolean isResolvingLength(Thread thread) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("getProvenFileStatus"));
     }
 
     private void restartChunkServersAfterDelay() {

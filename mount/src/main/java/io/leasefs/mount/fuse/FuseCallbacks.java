@@ -40,10 +40,14 @@ final class FuseCallbacks {
     private static final int KEEP_CACHE_FLAG = 1 << 2;
 
     private static final MemoryLayout CONNECTION_INFO =
-            ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(7, JAVA_INT));
+            ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(8, JAVA_INT));
     private static final int CONNECTION_CAPABILITIES_OFFSET = 24;
+    private static final int CONNECTION_MAX_BACKGROUND_OFFSET = 28;
     private static final int CHECK_ATTRIBUTES_ON_READ_CAPABILITY = 1 << 12;
     private static final int ASYNC_DIRECT_IO_CAPABILITY = 1 << 15;
+
+    /** The protocol's maximum. A read through the page cache is a background request, also while it waits for a server. */
+    private static final int MAX_BACKGROUND_REQUEST_COUNT = 65_535;
 
     private interface Reply {
         void sendReply(Arena arena) throws IOException;
@@ -53,8 +57,6 @@ final class FuseCallbacks {
     private final FuseOperations operations;
     private final Consumer<Throwable> errorListener;
     private final UnixSystem user = new UnixSystem();
-    private final ThreadLocal<MemorySegment> replyBuffers =
-            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_READ_BYTES, 4096));
     private volatile long session;
 
     FuseCallbacks(LibFuse library, FuseOperations operations, Consumer<Throwable> errorListener) {
@@ -104,6 +106,7 @@ final class FuseCallbacks {
         int capabilities = connection.get(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET);
         capabilities &= ~(ASYNC_DIRECT_IO_CAPABILITY | CHECK_ATTRIBUTES_ON_READ_CAPABILITY);
         connection.set(JAVA_INT, CONNECTION_CAPABILITIES_OFFSET, capabilities);
+        connection.set(JAVA_INT, CONNECTION_MAX_BACKGROUND_OFFSET, MAX_BACKGROUND_REQUEST_COUNT);
     }
 
     void lookUpName(long request, long parentNodeId, MemorySegment name) {
@@ -161,8 +164,8 @@ final class FuseCallbacks {
     }
 
     void readFile(long request, long nodeId, long sizeBytes, long offset, MemorySegment fileInfo) {
-        answerRequest(request, _ -> {
-            MemorySegment bytes = replyBuffers.get().asSlice(0, sizeBytes);
+        answerRequest(request, arena -> {
+            MemorySegment bytes = arena.allocate(sizeBytes, 4096);
             ByteBuffer target = bytes.asByteBuffer();
             operations.readFile(getHandleId(fileInfo), offset, target);
             library.replyBytes.callWith(request, bytes, (long) target.position());
@@ -187,7 +190,7 @@ final class FuseCallbacks {
 
     void readDirectory(long request, long nodeId, long sizeBytes, long firstIndex, MemorySegment fileInfo) {
         answerRequest(request, arena -> {
-            MemorySegment entries = replyBuffers.get().asSlice(0, sizeBytes);
+            MemorySegment entries = arena.allocate(sizeBytes, Long.BYTES);
             MemorySegment stat = arena.allocate(STAT_BYTES, Long.BYTES);
             long usedBytes = 0;
             for (long index = firstIndex; ; index++) {

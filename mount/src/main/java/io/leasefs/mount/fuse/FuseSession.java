@@ -8,14 +8,17 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A read-only mount. It lasts until it is unmounted, or until the process ends in any way. */
 public final class FuseSession {
-    /** A request occupies a thread while it waits for a server, so this many may wait at once. */
-    private static final int MAX_THREAD_COUNT = 128;
+    /** A request occupies a thread while it waits for a server, so only idle threads are limited. */
+    private static final int MAX_IDLE_THREAD_COUNT = 128;
 
     private static final int FUSE_ARGS_BYTES = 24;
     private static final int FUSE_BUF_BYTES = 64;
@@ -24,8 +27,10 @@ public final class FuseSession {
     private final LibFuse library;
     private final long session;
     private final CountDownLatch unmounted = new CountDownLatch(1);
-    private final AtomicInteger threadCount = new AtomicInteger();
     private final AtomicInteger idleThreadCount = new AtomicInteger();
+
+    /** The {@code fuse_buf} of each thread that has ended. libfuse has no function that frees its memory. */
+    private final Queue<MemorySegment> unusedBuffers = new ConcurrentLinkedQueue<>();
 
     private FuseSession(LibFuse library, long session) {
         this.library = library;
@@ -81,14 +86,18 @@ public final class FuseSession {
     }
 
     private void startThread() {
-        if (threadCount.getAndUpdate(count -> Math.min(count + 1, MAX_THREAD_COUNT)) < MAX_THREAD_COUNT) {
-            idleThreadCount.incrementAndGet();
+        idleThreadCount.incrementAndGet();
+        try {
             Thread.ofPlatform().name("fuse").daemon().start(this::serveRequests);
+        } catch (OutOfMemoryError _) {
+            // The operating system refused the thread. The caller must still answer its request.
+            idleThreadCount.decrementAndGet();
         }
     }
 
     private void serveRequests() {
-        MemorySegment request = Arena.global().allocate(FUSE_BUF_BYTES, Long.BYTES);
+        MemorySegment request = Objects.requireNonNullElseGet(
+                unusedBuffers.poll(), () -> Arena.global().allocate(FUSE_BUF_BYTES, Long.BYTES));
         long result;
         while ((result = library.receiveRequest.callWith(session, request)) > 0 || result == -EINTR) {
             if (result > 0) {
@@ -96,7 +105,11 @@ public final class FuseSession {
                     startThread();
                 }
                 library.processRequest.callWith(session, request);
-                idleThreadCount.incrementAndGet();
+                if (idleThreadCount.getAndUpdate(count -> count < MAX_IDLE_THREAD_COUNT ? count + 1 : count)
+                        >= MAX_IDLE_THREAD_COUNT) {
+                    unusedBuffers.add(request);
+                    return;
+                }
             }
         }
         unmounted.countDown();
