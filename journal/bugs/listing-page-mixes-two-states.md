@@ -11,11 +11,15 @@ while open. A lookup on the mount never confirmed the name.
 client requests the page again, and resolves the lengths again. A length never decreases, so the first one is a lower bound at the
 second page, and is exact if both are equal. Repeating until all are equal was rejected: with many live files it would not end.
 `getStatus` and `openFile` also confirm the path after a change of the state or time, and the mount confirms the name of an open file.
+The Hadoop adapter lists again if a file was closed while it waited for that file's length.
 
 **Cost.** A page with live files takes two rounds of length queries, each of at most 1 s. A file that grows between them is marked
 as a lower bound, for which Hadoop and S3 call `getStatus`. A lookup of a live file on the mount takes one more request to the leader.
 
 **Still open.** Hadoop and S3 cannot mark a lower bound, so the length of such a file is newer than the names of their page.
+An S3 page can thus still show a final length without the next file. Listing again until no file has grown would not end.
 
 **Tests.** In `ReplacedFileTest`: `pageWithClosedFileIncludesFileCreatedBeforeTheClose`, `pageMarksLengthThatChangesWhileItsNamesAreRead`,
 `statusNeverShowsCloseThatFollowedRename` and `readerNeverShowsCloseThatFollowedRename`. `MountRaceTest.lookupConfirmsNameAfterResolvingOpenFile`.
+In `FileSystemTest`: `listingWithFinalLengthIncludesEntryCreatedBeforeTheClose`, and the expected failure
+`listingWithFlushedLengthIncludesEntryCreatedBeforeTheFlush`.

@@ -311,14 +311,14 @@ public class LeaseFsBaseFileSystem extends FileSystem {
 
     /**
      * Hadoop's status cannot mark a length as a lower bound, so this waits for the exact lengths. Returns nothing if such a
-     * file has left its path meanwhile, because {@code page} without it may match no state of the directory.
+     * file has been closed or has left its path meanwhile, because {@code page} may then match no state of the directory.
      */
     private Optional<ListingPage> resolveLengths(ListingPage page) throws IOException {
         var entries = new ArrayList<io.leasefs.client.FileStatus>();
         for (io.leasefs.client.FileStatus entry : page.entries()) {
             try {
                 var status = entry.isLengthLowerBound() && !readsPrefix() ? client.getStatus(entry.path()) : entry;
-                if (status.inodeId() != entry.inodeId()) {
+                if (status.inodeId() != entry.inodeId() || status.isOpen() != entry.isOpen()) {
                     return Optional.empty();
                 }
                 entries.add(status);
