@@ -96,7 +96,7 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
             /file        | If-Modified-Since: DATE                      | 304
             /file        | If-Modified-Since: PAST                      | 200
             /file        | If-Modified-Since: invalid                   | 200
-            /file        | Range: bytes=2-; If-Range: DATE              | 206
+            /file        | Range: bytes=2-; If-Range: DATE              | 200
             /file        | Range: bytes=2-; If-Range: PAST              | 200
             /file        | Range: bytes=2-; If-Range: W/TAG             | 200
             /file?follow | If-Match: "other"                            | 412

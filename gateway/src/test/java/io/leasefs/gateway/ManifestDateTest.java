@@ -73,8 +73,9 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
 
         assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
                 .isEqualTo(304);
-        assertThat(getStatusCode(
-                        createRangeRead(readForm).header("If-Range", date).header("If-Unmodified-Since", date)))
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Range", date)))
+                .isEqualTo(200);
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
                 .isEqualTo(206);
         assertThat(getStatusCode(gateway.createRequest(path).DELETE().header("If-Unmodified-Since", date)))
                 .isEqualTo(204);
@@ -104,6 +105,55 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
             assertThat(getStatusCode(createRangeRead(S3_API).header("If-Unmodified-Since", date)))
                     .isNotEqualTo(206);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateDoesNotResumeRenamedFile(String readForm) throws Exception {
+        String date = replaceFileByRename(OLD_TIME_MILLIS);
+
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Range", date)))
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void olderRenamedFileCountsAsModified(String readForm) throws Exception {
+        String date = replaceFileByRename(OLD_TIME_MILLIS - 5000);
+
+        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure("If-Modified-Since misses a rename that replaces a file with one of the same second")
+    void renamedFileOfSameSecondCountsAsModified() throws Exception {
+        String date = replaceFileByRename(OLD_TIME_MILLIS);
+
+        assertThat(getStatusCode(createRead("").header("If-Modified-Since", date)))
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure("If-Unmodified-Since misses a rename that replaces a file with one that is not newer")
+    void dateDoesNotPermitDeletionOfRenamedFile() throws Exception {
+        String date = replaceFileByRename(OLD_TIME_MILLIS - 5000);
+
+        assertThat(getStatusCode(gateway.createRequest(path).DELETE().header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
+    }
+
+    /** Returns the date of the replaced file, whose modification time is {@link #OLD_TIME_MILLIS}. */
+    private String replaceFileByRename(long replacementTimeMillis) throws Exception {
+        path += ".bin";
+        String sourcePath = path + ".new";
+        gateway.putFile(path, "version 1".getBytes(UTF_8));
+        gateway.client.setModificationTime(path, OLD_TIME_MILLIS);
+        gateway.putFile(sourcePath, "VERSION 2".getBytes(UTF_8));
+        gateway.client.setModificationTime(sourcePath, replacementTimeMillis);
+        String date = getHeader(gateway.getPath(path), "Last-Modified");
+        gateway.client.renamePath(sourcePath, path, true);
+        return date;
     }
 
     /** Returns the date that S3 sent for the first version. */

@@ -58,8 +58,9 @@ public record RequestConditions(HttpExchange exchange) {
     /** Like {@link #setValidators}, and returns true after sending status 304. */
     public boolean trySendNotModified(Validators current) throws IOException {
         setValidators(current);
+        // Only the exact date matches, because a rename can replace a file with an older one.
         boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
-                ? current.hasStrongDate() && compareModificationTime(current, "If-Modified-Since", 1) <= 0
+                ? current.hasStrongDate() && compareModificationTime(current, "If-Modified-Since", 1) == 0
                 : hasExcludedEntityTag(current);
         if (isNotModified) {
             exchange.sendNotModified();
@@ -67,12 +68,13 @@ public record RequestConditions(HttpExchange exchange) {
         return isNotModified;
     }
 
-    /** Returns whether {@code If-Range} permits a partial response. */
+    /**
+     * Returns whether {@code If-Range} permits a partial response. A date never does. It is not a strong validator, because a
+     * rename can replace a file with another one of the same date.
+     */
     public boolean permitsRange(Validators current) {
         String value = exchange.getHeader("If-Range");
-        return value.isEmpty()
-                || value.equals(current.entityTag())
-                || (current.hasStrongDate() && compareModificationTime(current, "If-Range", 1) == 0);
+        return value.isEmpty() || value.equals(current.entityTag());
     }
 
     private void checkUnchanged(@Nullable Validators current) throws HttpStatusException {

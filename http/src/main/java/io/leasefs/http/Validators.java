@@ -51,7 +51,7 @@ public record Validators(String entityTag, @Nullable Instant modificationTime, b
         return new Validators(newEntityTag, modificationTime, isDateWeak);
     }
 
-    /** Returns whether the second of the modification time has ended, so that no later change can share its date. */
+    /** Returns whether the second of the modification time has ended, so that no later write can share its date. */
     boolean hasStrongDate() {
         return !isDateWeak
                 && modificationTime != null
