@@ -92,11 +92,12 @@ final class Mp4Sender {
         if (!new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
             long startOffset = index.findOffset(startSeconds);
             ByteString headerEnd = startOffset == index.getHeaderLength() ? ByteString.EMPTY : index.getEmptiedMovie();
+            ByteString fragmentStart = index.readTrimmedFragment(startSeconds, input::read);
             var content = new SplicedFile(
                     input,
                     index.getHeaderLength() - headerEnd.size(),
-                    headerEnd.asReadOnlyByteBuffer(),
-                    startOffset,
+                    headerEnd.concat(fragmentStart).asReadOnlyByteBuffer(),
+                    startOffset + fragmentStart.size(),
                     0);
             followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
         }

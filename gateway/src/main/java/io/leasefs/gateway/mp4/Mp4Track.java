@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One track of a fragmented MP4 file. Times are in its timescale. */
-record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampleFlags) {
+record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize, long defaultSampleFlags) {
     private static final List<String> SAMPLE_TABLE_TYPES =
             List.of("stts", "ctts", "stss", "stsc", "stsz", "stco", "co64");
     private static final int MAX_TRACK_COUNT = 16;
@@ -35,8 +35,25 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
     private static final int SAMPLE_FLAGS = 0x400;
     private static final int SAMPLE_TIME_OFFSET = 0x800;
 
-    /** The samples of one track in the fragment at {@code fragmentOffset}. */
-    record Samples(long trackId, long fragmentOffset, long startTime, long endTime, boolean startsWithKeyFrame) {}
+    /**
+     * The samples of one track in the fragment at {@code fragmentOffset}.
+     *
+     * @param firstKeyFrameTime -1 if none of them is a key frame
+     */
+    record Samples(
+            long trackId,
+            long fragmentOffset,
+            long startTime,
+            long endTime,
+            boolean startsWithKeyFrame,
+            long firstKeyFrameTime) {
+        boolean hasKeyFrameUntil(double maxTime) {
+            return startsWithKeyFrame ? startTime <= maxTime : firstKeyFrameTime >= 0 && firstKeyFrameTime <= maxTime;
+        }
+    }
+
+    /** {@code sampleIndex} and {@code dataOffset} are relative to the first sample of the run. */
+    private record KeyFrame(long time, int runIndex, int sampleIndex, long dataOffset, long flags) {}
 
     /** Returns the tracks of a movie, the video tracks first. */
     static List<Mp4Track> parseMovie(ByteBuffer moov) throws UnindexableException {
@@ -80,7 +97,8 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
         long timescale = getFieldAfterTimes(getChild(getChild(trak, "mdia"), "mdhd"));
         for (ByteBuffer trex : listChildren(mvex, "trex")) {
             if (getUnsignedInt(trex, 4) == id) {
-                return new Mp4Track(id, timescale, getUnsignedInt(trex, 12), getUnsignedInt(trex, 20));
+                return new Mp4Track(
+                        id, timescale, getUnsignedInt(trex, 12), getUnsignedInt(trex, 16), getUnsignedInt(trex, 20));
             }
         }
         throw new UnindexableException("track " + id + " has no trex box");
@@ -103,11 +121,9 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
     }
 
     private Samples parseSamples(long fragmentOffset, ByteBuffer traf, ByteBuffer tfhd) throws UnindexableException {
-        long duration = getOptionalField(tfhd, 8, SAMPLE_DESCRIPTION_INDEX, DEFAULT_DURATION, defaultDuration);
-        long sampleFlags = getOptionalField(
-                tfhd, 8, SAMPLE_DESCRIPTION_INDEX | DEFAULT_DURATION | DEFAULT_SIZE, DEFAULT_FLAGS, defaultSampleFlags);
-        ByteBuffer tfdt = getChild(traf, "tfdt");
-        long startTime = hasLongFields(tfdt) ? getLong(tfdt, 4) : getUnsignedInt(tfdt, 4);
+        long duration = getDefaultDuration(tfhd);
+        long sampleFlags = getDefaultFlags(tfhd);
+        long startTime = getStartTime(traf);
         long endTime = startTime;
         for (ByteBuffer trun : listChildren(traf, "trun")) {
             endTime += sumDurations(trun, duration);
@@ -120,7 +136,116 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSampl
                 SAMPLE_FLAGS,
                 sampleFlags);
         sampleFlags = getOptionalField(firstRun, 8, DATA_OFFSET, FIRST_SAMPLE_FLAGS, sampleFlags);
-        return new Samples(id, fragmentOffset, startTime, endTime, (sampleFlags & SAMPLE_IS_NOT_SYNC) == 0);
+        if ((sampleFlags & SAMPLE_IS_NOT_SYNC) == 0) {
+            return new Samples(id, fragmentOffset, startTime, endTime, true, startTime);
+        }
+        List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd);
+        return new Samples(
+                id,
+                fragmentOffset,
+                startTime,
+                endTime,
+                false,
+                keyFrames.isEmpty() ? -1 : keyFrames.getFirst().time());
+    }
+
+    /**
+     * Removes this track's samples before its last key frame at or before {@code maxTime} from {@code moof}, without changing
+     * any box's size. They remain if they are encrypted, or if no field can hold the key frame's offset or time.
+     */
+    void removeLeadingSamples(ByteBuffer moof, double maxTime) throws UnindexableException {
+        for (ByteBuffer traf : listChildren(moof, "traf")) {
+            ByteBuffer tfhd = getChild(traf, "tfhd");
+            if (getUnsignedInt(tfhd, 4) == id) {
+                List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd).stream()
+                        .filter(keyFrame -> keyFrame.time() <= maxTime)
+                        .toList();
+                if (!keyFrames.isEmpty()
+                        && listChildren(traf, "saiz").isEmpty()
+                        && listChildren(traf, "senc").isEmpty()) {
+                    removeSamplesBefore(traf, keyFrames.getLast());
+                }
+                return;
+            }
+        }
+    }
+
+    private static void removeSamplesBefore(ByteBuffer traf, KeyFrame keyFrame) throws UnindexableException {
+        List<ByteBuffer> runs = listChildren(traf, "trun");
+        ByteBuffer trun = runs.get(keyFrame.runIndex());
+        ByteBuffer tfdt = getChild(traf, "tfdt");
+        if (countFieldBytes(trun, DATA_OFFSET) == 0 || (!hasLongFields(tfdt) && keyFrame.time() >>> 32 != 0)) {
+            return;
+        }
+        int entryOffset = getEntryOffset(trun, keyFrame.sampleIndex());
+        if (entryOffset > trun.limit()) {
+            throw new UnindexableException("a trun box is too short");
+        }
+        if (hasLongFields(tfdt)) {
+            tfdt.putLong(4, keyFrame.time());
+        } else {
+            tfdt.putInt(4, (int) keyFrame.time());
+        }
+        runs.subList(0, keyFrame.runIndex()).forEach(run -> run.putInt(4, 0));
+        trun.putInt(4, trun.getInt(4) - keyFrame.sampleIndex());
+        trun.putInt(8, (int) (trun.getInt(8) + keyFrame.dataOffset()));
+        if (countFieldBytes(trun, FIRST_SAMPLE_FLAGS) > 0) {
+            trun.putInt(12, (int) keyFrame.flags());
+        }
+        byte[] entries = new byte[trun.limit() - entryOffset];
+        trun.get(entryOffset, entries).put(getEntryOffset(trun, 0), entries);
+    }
+
+    /** Examines only the first two samples of a run without flags per sample, whose box does not bound its sample count. */
+    private List<KeyFrame> listKeyFrames(ByteBuffer traf, ByteBuffer tfhd) throws UnindexableException {
+        long duration = getDefaultDuration(tfhd);
+        long size = getOptionalField(tfhd, 8, SAMPLE_DESCRIPTION_INDEX | DEFAULT_DURATION, DEFAULT_SIZE, defaultSize);
+        long defaultFlags = getDefaultFlags(tfhd);
+        long runStartTime = getStartTime(traf);
+        var keyFrames = new ArrayList<KeyFrame>();
+        List<ByteBuffer> runs = listChildren(traf, "trun");
+        for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+            ByteBuffer trun = runs.get(runIndex);
+            long sampleCount =
+                    Math.min(getUnsignedInt(trun, 4), countFieldBytes(trun, SAMPLE_FLAGS) == 0 ? 2 : Integer.MAX_VALUE);
+            long time = runStartTime;
+            long dataOffset = 0;
+            for (int index = 0; index < sampleCount; index++) {
+                int offset = getEntryOffset(trun, index);
+                long flags = getOptionalField(trun, offset, SAMPLE_DURATION | SAMPLE_SIZE, SAMPLE_FLAGS, defaultFlags);
+                if (index == 0) {
+                    flags = getOptionalField(trun, 8, DATA_OFFSET, FIRST_SAMPLE_FLAGS, flags);
+                }
+                if ((flags & SAMPLE_IS_NOT_SYNC) == 0) {
+                    keyFrames.add(new KeyFrame(time, runIndex, index, dataOffset, flags));
+                }
+                time += getOptionalField(trun, offset, 0, SAMPLE_DURATION, duration);
+                dataOffset += getOptionalField(trun, offset, SAMPLE_DURATION, SAMPLE_SIZE, size);
+            }
+            runStartTime += sumDurations(trun, duration);
+        }
+        return keyFrames;
+    }
+
+    private long getDefaultDuration(ByteBuffer tfhd) throws UnindexableException {
+        return getOptionalField(tfhd, 8, SAMPLE_DESCRIPTION_INDEX, DEFAULT_DURATION, defaultDuration);
+    }
+
+    private long getDefaultFlags(ByteBuffer tfhd) throws UnindexableException {
+        return getOptionalField(
+                tfhd, 8, SAMPLE_DESCRIPTION_INDEX | DEFAULT_DURATION | DEFAULT_SIZE, DEFAULT_FLAGS, defaultSampleFlags);
+    }
+
+    private static long getStartTime(ByteBuffer traf) throws UnindexableException {
+        ByteBuffer tfdt = getChild(traf, "tfdt");
+        return hasLongFields(tfdt) ? getLong(tfdt, 4) : getUnsignedInt(tfdt, 4);
+    }
+
+    private static int getEntryOffset(ByteBuffer trun, int sampleIndex) throws UnindexableException {
+        return 8
+                + countFieldBytes(trun, DATA_OFFSET | FIRST_SAMPLE_FLAGS)
+                + sampleIndex
+                        * countFieldBytes(trun, SAMPLE_DURATION | SAMPLE_SIZE | SAMPLE_FLAGS | SAMPLE_TIME_OFFSET);
     }
 
     private static long sumDurations(ByteBuffer trun, long defaultDuration) throws UnindexableException {
