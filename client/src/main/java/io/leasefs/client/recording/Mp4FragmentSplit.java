@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.recording.Mp4Fragment.Sample;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
     private static final int RUN_PREFIX_BYTES = 3 * Integer.BYTES;
     private static final int SAMPLE_BYTES = 4 * Integer.BYTES;
 
-    /** Returns null unless the video of {@code fragment} is one unencrypted run with a key frame after its start. */
+    /** Returns null unless the video of {@code fragment} is one unencrypted {@code traf} box with a key frame after its start. */
     static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment) {
         List<Sample> samples = fragment.getVideoSamples();
         int keyFrameIndex = samples.size() - 1;
@@ -32,18 +33,31 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
         Mp4Box track = fragment.getVideoTrack();
         if (keyFrameIndex <= 0
                 || track == null
-                || track.findBoxes("trun").size() != 1
+                || track.findBoxes("trun").stream()
+                                .mapToLong(Mp4FragmentSplit::getSampleCount)
+                                .sum()
+                        != samples.size()
                 || !track.findBoxes("saiz").isEmpty()
                 || !track.findBoxes("senc").isEmpty()
-                || samples.get(0).offset() < box.bytes().limit()) {
+                || samples.stream()
+                        .anyMatch(sample -> sample.offset() < box.bytes().limit())) {
             return null;
         }
         ByteString secondBox = createSecondBox(box, track, samples, keyFrameIndex);
         if (fragment.hasImplicitOffsets()) {
             return new Mp4FragmentSplit(ByteString.EMPTY, secondBox);
         }
-        track.findBoxes("trun").get(0).getBody().putInt(Integer.BYTES, keyFrameIndex);
+        int remainingCount = keyFrameIndex;
+        for (Mp4Box run : track.findBoxes("trun")) {
+            int sampleCount = (int) Math.min(remainingCount, getSampleCount(run));
+            run.getBody().putInt(Integer.BYTES, sampleCount);
+            remainingCount -= sampleCount;
+        }
         return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox);
+    }
+
+    private static long getSampleCount(Mp4Box run) {
+        return Integer.toUnsignedLong(run.getBody().getInt(Integer.BYTES));
     }
 
     private static ByteString createSecondBox(Mp4Box box, Mp4Box track, List<Sample> samples, int keyFrameIndex) {
@@ -55,22 +69,47 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
                 .sum();
         ByteString trackPrefix = createTrackHeader(track).concat(createDecodeTime(track, skippedDuration));
         List<Sample> listedSamples = samples.subList(keyFrameIndex, samples.size());
-        ByteBuffer run = ByteBuffer.allocate(RUN_PREFIX_BYTES + SAMPLE_BYTES * listedSamples.size());
-        int boxBytes = 3 * Mp4Box.HEADER_BYTES + sequence.size() + trackPrefix.size() + run.capacity();
-        int version = track.findBoxes("trun").get(0).getBody().getInt(0) & VERSION_1;
+        List<List<Sample>> runs = groupContiguousSamples(listedSamples);
+        int boxBytes = 2 * Mp4Box.HEADER_BYTES
+                + sequence.size()
+                + trackPrefix.size()
+                + (Mp4Box.HEADER_BYTES + RUN_PREFIX_BYTES) * runs.size()
+                + SAMPLE_BYTES * listedSamples.size();
+        int version = track.findBoxes("trun").stream()
+                .mapToInt(run -> run.getBody().getInt(0) & VERSION_1)
+                .max()
+                .orElse(0);
+        ByteString runBoxes = ByteString.copyFrom(runs.stream()
+                .map(run -> createRun(run, version, boxBytes - box.bytes().limit()))
+                .toList());
+        return createBox("moof", sequence.concat(createBox("traf", trackPrefix.concat(runBoxes))));
+    }
+
+    private static List<List<Sample>> groupContiguousSamples(List<Sample> samples) {
+        var runs = new ArrayList<List<Sample>>();
+        int startIndex = 0;
+        for (int index = 1; index <= samples.size(); index++) {
+            Sample previous = samples.get(index - 1);
+            if (index == samples.size() || samples.get(index).offset() != previous.offset() + previous.size()) {
+                runs.add(samples.subList(startIndex, index));
+                startIndex = index;
+            }
+        }
+        return runs;
+    }
+
+    private static ByteString createRun(List<Sample> samples, int version, int offsetShift) {
+        ByteBuffer run = ByteBuffer.allocate(RUN_PREFIX_BYTES + SAMPLE_BYTES * samples.size());
         run.putInt(version | Mp4Fragment.DATA_OFFSET_PRESENT | Mp4Fragment.SAMPLE_FIELDS)
-                .putInt(listedSamples.size())
-                .putInt((int) (listedSamples.get(0).offset() - box.bytes().limit() + boxBytes));
-        for (Sample sample : listedSamples) {
+                .putInt(samples.size())
+                .putInt((int) (samples.get(0).offset() + offsetShift));
+        for (Sample sample : samples) {
             run.putInt((int) sample.duration())
                     .putInt((int) sample.size())
                     .putInt(sample.flags())
                     .putInt(sample.timeOffset());
         }
-        return createBox(
-                "moof",
-                sequence.concat(
-                        createBox("traf", trackPrefix.concat(createBox("trun", ByteString.copyFrom(run.array()))))));
+        return createBox("trun", ByteString.copyFrom(run.array()));
     }
 
     /** Keeps the track id and the sample description. The fragment has already made the base offset relative. */
