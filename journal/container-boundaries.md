@@ -50,7 +50,8 @@ review against the specifications found more streams that were cut inside a fram
 Stuffing had been the only way to find a boundary between two video streams. Its replacement is exact: each packet end is
 a candidate, and the next packet of each open stream confirms or refutes it. The price is a lookahead of up to 1 MiB
 instead of 188 bytes, and that a cut loses the last complete frame, which no later packet has confirmed. A guess that is
-usually right was rejected, because a wrong one is a torn frame.
+usually right was rejected, because a wrong one is a torn frame. Only a [stream that pauses](bugs/paused-video-blocks-boundaries.md)
+needs one.
 
 A search without a limit also meets more false matches. Binary records of 64 bytes with `47 01 00 10` in one field have five
 valid headers at a distance of 192. So one of the five packets must start a PES packet or the PAT, be a null packet, or

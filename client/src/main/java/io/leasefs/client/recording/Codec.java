@@ -76,10 +76,30 @@ enum Codec {
         };
     }
 
-    /** Returns whether the byte after a start code marks a parameter set, without which no picture decodes. */
-    boolean marksParameterSet(int code) {
+    /** Returns whether the two bytes after a start code mark a parameter set, without which no picture decodes. */
+    boolean marksParameterSet(int code, int nextByte) {
         int type = getUnitType(code);
-        return this == H264 ? type == 7 || type == 8 : this == HEVC && type >= 32 && type <= 34;
+        return switch (this) {
+            case H264 -> type == 7 || type == 8;
+            case HEVC -> type >= 32 && type <= 34;
+            // The sequence header, the sequence extension and the sequence display extension.
+            case MPEG2_VIDEO -> code == 0xB3 || (code == 0xB5 && (nextByte >> 4 == 1 || nextByte >> 4 == 2));
+            // The headers of the visual object sequence, visual object, video object and video object layer.
+            case MPEG4_VIDEO -> code == 0xB0 || code == 0xB5 || code <= 0x2F;
+            default -> false;
+        };
+    }
+
+    /** Returns the type of a parameter set. A decoder needs the types in ascending order. */
+    int getParameterSetType(int code) {
+        if (this != MPEG4_VIDEO) {
+            return getUnitType(code);
+        }
+        return switch (code) {
+            case 0xB0 -> 0;
+            case 0xB5 -> 1;
+            default -> code < 0x20 ? 2 : 3;
+        };
     }
 
     int getUnitType(int code) {

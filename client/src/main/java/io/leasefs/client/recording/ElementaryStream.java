@@ -1,6 +1,7 @@
 package io.leasefs.client.recording;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ final class ElementaryStream {
 
     long windowOffset;
 
+    /** The offsets of the latest frames, to find other streams that pause. */
+    final ArrayDeque<Long> recentFrameOffsets = new ArrayDeque<>(4);
+
+    long frameCount;
+
     private Codec codec = Codec.UNKNOWN;
     private @Nullable ByteBuffer unitPrefix;
     private long unitOffset;
@@ -51,6 +57,8 @@ final class ElementaryStream {
     private int unitCountInFrame;
     private boolean hasVideoStreamId;
     private boolean hasSplitFrames;
+    private boolean isLastPacketStuffed;
+    private boolean hasStuffingInsideUnits;
     private boolean isSection;
     private boolean isRandomAccessPoint;
 
@@ -62,6 +70,8 @@ final class ElementaryStream {
         if (isDuplicate) {
             return unitPrefix != null ? Event.PARTIAL_HEADER : isOpen() ? Event.CONTINUATION : Event.NONE;
         }
+        hasStuffingInsideUnits |= isLastPacketStuffed && !packet.isUnitStart();
+        isLastPacketStuffed = packet.hasStuffing();
         if (packet.isUnitStart()) {
             startUnit(packet, offset);
             if (packet.isScrambled()) {
@@ -88,6 +98,16 @@ final class ElementaryStream {
     /** Returns whether the current frame can have further packets. */
     boolean isOpen() {
         return !isSection && (unitBytes != declaredUnitBytes || codec.isVideo || hasSplitFrames);
+    }
+
+    /** Returns whether the current PES packet lacks a part of its header or of its declared length. */
+    boolean hasPartialUnit() {
+        return unitPrefix != null || (declaredUnitBytes != UNDECLARED_LENGTH && unitBytes < declaredUnitBytes);
+    }
+
+    /** Returns whether the last packet ends in a way in which, so far, only the last packets of frames have ended. */
+    boolean hasFrameEndHint() {
+        return !hasSplitFrames && (unitBytes == declaredUnitBytes || (isLastPacketStuffed && !hasStuffingInsideUnits));
     }
 
     void endFrame() {

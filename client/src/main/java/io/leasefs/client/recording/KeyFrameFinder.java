@@ -2,6 +2,7 @@ package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class KeyFrameFinder {
     private final ScanResults results;
     private final ProgramTables tables;
     private final ByteBuffer framePrefix;
-    private final Map<Integer, ByteString> parameterSetsByType = new TreeMap<>();
+    private final Map<Codec, Map<Integer, ByteString>> parameterSetsByCodec = new EnumMap<>(Codec.class);
     private @Nullable Frame frame;
     private boolean isFrameStartRefuted;
     private boolean hasMarkedKeyFrames;
@@ -82,7 +83,6 @@ final class KeyFrameFinder {
             return;
         }
         boolean isKeyFrame = frame.isKeyFrame;
-        var missingParameterSets = new TreeMap<>(parameterSetsByType);
         var newParameterSets = new TreeMap<Integer, ByteString>();
         int index = findStartCode(0);
         while (index < framePrefix.position()) {
@@ -91,13 +91,21 @@ final class KeyFrameFinder {
             // The start code of a PES header is the only one with the high bit set in H.264 and HEVC.
             if (code < 0xBD) {
                 isKeyFrame |= frame.codec.marksKeyFrame(code);
-                if (frame.codec.marksParameterSet(code)) {
+                int nextByte = index + 4 < nextIndex ? Byte.toUnsignedInt(framePrefix.get(index + 4)) : 0;
+                if (frame.codec.marksParameterSet(code, nextByte)) {
                     ByteString unit = ByteString.copyFrom(framePrefix.array(), index, nextIndex - index);
-                    newParameterSets.merge(frame.codec.getUnitType(code), unit, ByteString::concat);
+                    newParameterSets.merge(frame.codec.getParameterSetType(code), unit, ByteString::concat);
                 }
             }
             index = nextIndex;
         }
+        Map<Integer, ByteString> parameterSetsByType =
+                parameterSetsByCodec.computeIfAbsent(frame.codec, codec -> new TreeMap<>());
+        if (frame.codec == Codec.MPEG2_VIDEO && !newParameterSets.isEmpty()) {
+            // Extensions belong to one sequence header, and that of MPEG-1 has none.
+            parameterSetsByType.clear();
+        }
+        var missingParameterSets = new TreeMap<>(parameterSetsByType);
         missingParameterSets.keySet().removeAll(newParameterSets.keySet());
         parameterSetsByType.putAll(newParameterSets);
         if (isKeyFrame) {

@@ -5,6 +5,7 @@ import static io.leasefs.client.recording.BoundaryScanner.MAX_LOOKAHEAD_BYTES;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The end of a video frame is known only when the next one starts, so such a stream is <i>open</i> after each of its
  * packets. The end of every packet is a candidate. The next packet of an open stream either starts a frame, or refutes
  * all candidates since that stream's previous packet. A candidate that no open stream can refute is a boundary.
+ *
+ * <p>The next frame of a slow or interrupted stream can be seconds away, so a pause also closes a stream. A short pause
+ * suffices if the stream's last packet looks like the end of a frame, or if the multiplexer writes frames contiguously.
  */
 final class Multiplex {
     /**
@@ -34,6 +38,17 @@ final class Multiplex {
     /** Leaves room for the bytes that the parser has not passed on yet. */
     private static final int MAX_CANDIDATE_AGE_BYTES = MAX_LOOKAHEAD_BYTES - (128 << 10);
 
+    /** A stream has a short pause if it has no packet while another video stream starts this many frames. */
+    private static final int SHORT_PAUSE_VIDEO_FRAME_COUNT = 2;
+
+    /** The same for the PES packets of other streams, which are small and can arrive in bursts. */
+    private static final int SHORT_PAUSE_AUDIO_FRAME_COUNT = 4;
+
+    private static final int SHORT_PAUSE_BYTES = 64 << 10;
+
+    /** Less than {@link #MAX_CANDIDATE_AGE_BYTES}, and half of a usual tus request. */
+    private static final int LONG_PAUSE_BYTES = 512 << 10;
+
     private final ScanResults results;
     private final ProgramTables tables = new ProgramTables();
     private final KeyFrameFinder keyFrameFinder;
@@ -48,6 +63,12 @@ final class Multiplex {
     private @Nullable ElementaryStream primaryStream;
 
     private int primaryFrameCountSinceBoundary;
+
+    /** The PID of the last packet that was a null packet or a part of a PES packet. */
+    private int lastPid = -1;
+
+    /** Whether a frame has continued after a null packet or after a part of another stream's frame. */
+    private boolean hasInterleavedFrames;
 
     Multiplex(ScanResults results) {
         this.results = results;
@@ -64,6 +85,12 @@ final class Multiplex {
             candidates.removeLast();
         }
         candidates.addLast(endOffset);
+        if (packet.getPid() == TransportPacket.NULL_PID) {
+            lastPid = TransportPacket.NULL_PID;
+        }
+        if (endOffset - results.getBoundary() >= SHORT_PAUSE_BYTES) {
+            closePausedStreams(endOffset - SHORT_PAUSE_BYTES, endOffset);
+        }
         confirmCandidates();
         while (!candidates.isEmpty() && endOffset - candidates.getFirst() > MAX_CANDIDATE_AGE_BYTES) {
             candidates.removeFirst();
@@ -98,6 +125,10 @@ final class Multiplex {
             stream.setCodec(tables.getCodec(packet.getPid()));
         }
         ElementaryStream.Event event = stream.addPacket(packet, startOffset);
+        if (event != ElementaryStream.Event.NONE && !stream.isSection()) {
+            hasInterleavedFrames |= event == ElementaryStream.Event.CONTINUATION && packet.getPid() != lastPid;
+            lastPid = packet.getPid();
+        }
         switch (event) {
             case NONE -> {}
             case PARTIAL_HEADER -> {
@@ -132,6 +163,12 @@ final class Multiplex {
         if (stream.isSection()) {
             return;
         }
+        stream.frameCount++;
+        stream.recentFrameOffsets.addLast(frameOffset);
+        int pauseFrameCount = stream.isVideo() ? SHORT_PAUSE_VIDEO_FRAME_COUNT : SHORT_PAUSE_AUDIO_FRAME_COUNT;
+        while (stream.recentFrameOffsets.size() >= pauseFrameCount) {
+            closePausedStreams(stream.recentFrameOffsets.removeFirst(), frameOffset);
+        }
         if (++stream.frameCountInWindow >= MAX_FRAME_COUNT_PER_BOUNDARY) {
             closeStoppedStreams(stream.windowOffset);
             stream.frameCountInWindow = 0;
@@ -147,6 +184,27 @@ final class Multiplex {
             if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY
                     && frameOffset >= Math.min(getSettledOffset(), stream.getLastPacketOffset())) {
                 results.addBoundary(frameOffset);
+            }
+        }
+    }
+
+    /** A stream without a packet from {@code pauseOffset} to {@code endOffset} has at least a short pause. */
+    private void closePausedStreams(long pauseOffset, long endOffset) {
+        for (Iterator<ElementaryStream> iterator = openStreams.iterator(); iterator.hasNext(); ) {
+            ElementaryStream stream = iterator.next();
+            // A stream that stays open can refute all later candidates, so the streams after it do not matter.
+            if (stream.refutableOffset > pauseOffset || stream.hasPartialUnit()) {
+                return;
+            }
+            boolean hasContiguousFrames = !hasInterleavedFrames && stream.frameCount > 1;
+            if (!stream.hasFrameEndHint()
+                    && !hasContiguousFrames
+                    && endOffset - stream.refutableOffset < LONG_PAUSE_BYTES) {
+                return;
+            }
+            iterator.remove();
+            if (stream.equals(primaryStream)) {
+                keyFrameFinder.endFrame();
             }
         }
     }

@@ -20,6 +20,9 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
     private static final int ADAPTATION_FIELD_FLAG = 0x20;
     private static final int PAYLOAD_FLAG = 0x10;
     private static final int RANDOM_ACCESS_FLAG = 0x40;
+    private static final int PCR_FLAG = 0x10;
+    private static final int OTHER_OPTIONAL_FIELDS_MASK = 0x0F;
+    private static final int PCR_BYTES = 6;
     private static final int PES_TIMES_INDEX = 9;
     private static final int TIME_BYTES = 5;
 
@@ -59,6 +62,17 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
 
     boolean isRandomAccessPoint() {
         return getPayloadIndex() > HEADER_BYTES + 1 && (getUnsignedByte(HEADER_BYTES + 1) & RANDOM_ACCESS_FLAG) != 0;
+    }
+
+    /** Returns whether the adaptation field pads the payload. One with optional fields other than the PCR does not count. */
+    boolean hasStuffing() {
+        int fieldBytes = getPayloadIndex() - HEADER_BYTES;
+        if (fieldBytes <= 1) {
+            return fieldBytes == 1;
+        }
+        int flags = getUnsignedByte(HEADER_BYTES + 1);
+        int usedBytes = 2 + ((flags & PCR_FLAG) == 0 ? 0 : PCR_BYTES);
+        return flags == 0 || ((flags & OTHER_OPTIONAL_FIELDS_MASK) == 0 && fieldBytes > usedBytes);
     }
 
     /** Reads only the first five bytes. */
