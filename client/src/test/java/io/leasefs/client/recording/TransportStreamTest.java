@@ -97,6 +97,18 @@ class TransportStreamTest {
     }
 
     @Test
+    @ExpectedFailure("a pause ends a frame without a declared length, also if that frame continues later")
+    void findsNoBoundaryInPauseWithinFrame() {
+        scanStreamStart();
+        long expectedBoundary = stream.getOffset();
+        scanFrame(VIDEO_PID, FULL_PAYLOAD_BYTES);
+        scanNullPackets(600 << 10);
+        scanPacket(VIDEO_PID, false, new byte[STUFFED_PAYLOAD_BYTES]);
+
+        assertThat(stream.getBoundary()).isEqualTo(expectedBoundary);
+    }
+
+    @Test
     @ExpectedFailure("overlapping frames get their first boundary after 128 frames, which can exceed a tus request")
     void findsBoundaryOfOverlappingFramesWithinOneMebibyte() {
         stream.scanBytes(createTablePacket());
