@@ -8,9 +8,12 @@ would have kept no byte.
 The recovery ignored unsealed replicas once a sealed one was reported.
 
 **Fix.** The server marks the replica corrupt and answers with its intact extents, which the leader merges as for unsealed replicas. If that proves no end,
-the recovery uses the members that missed the seal. The search of `accept-data-loss` in sealed chunks had the same gap, and merges too.
+the recovery [adds the answers](fallback-to-rolled-back-replica.md) of the members that missed the seal. The search of `accept-data-loss` in sealed chunks had the same gap, and merges too.
 
-**Cost.** The query reads a damaged replica whole. It probes for intact packets, so it can miss a short one between two damaged ones, which then needs another replica.
+**Cost.** The query reads a damaged replica whole.
 
 **Tests.** `RestoreTest.mergesSealedReplicasThatAreDamagedInDifferentPackets`, `recoversFromUnsealedReplicasIfTheOnlySealedOneIsDamaged` and
 `waitsIfTheLastPacketOfEverySealedReplicaIsDamaged`, and `RecoveryTest.acceptedLossMergesSealedReplicasThatAreDamagedInDifferentPackets`.
+
+**Still open.** The server probes for intact packets, so it can miss a short one between two damaged ones. If no other replica has that packet, the
+recovery waits (`findsShortPacketBetweenTwoDamagedOnes`, an expected failure). Not tried: the scanner of unsealed replicas, which knows no sealed extent.

@@ -72,6 +72,7 @@ final class SealedProgress {
         }
         return FenceResult.newBuilder()
                 .setDurable(prefix)
+                .setSealedEndOffset(extent.getEndOffset())
                 .setDamage(damage.setHasReadError(readErrorCount > 0))
                 .build();
     }
@@ -83,9 +84,10 @@ final class SealedProgress {
         while (offset < lastOffset && readErrorCount < MAX_READ_ERROR_COUNT) {
             long minStepBytes = readErrorCount > 0 ? Packets.MAX_PAYLOAD_BYTES : MIN_PROBE_STEP_BYTES;
             offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), lastOffset);
-            Progress packets = readIntactPackets(offset, extent.getEndOffset());
-            if (packets.getEndOffset() > offset) {
-                return prependIntactPackets(packets.toBuilder(), damagedOffset);
+            // A read that fails searches its whole range for the packet, so a probe asks for one byte.
+            if (readIntactPackets(offset, offset + 1).getEndOffset() > offset) {
+                return prependIntactPackets(
+                        readIntactPackets(offset, extent.getEndOffset()).toBuilder(), damagedOffset);
             }
         }
         return null;

@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +42,9 @@ final class ChunkRecovery {
     private final CopyAttempts copyAttempts = new CopyAttempts();
     private final FenceReplica.Builder fence;
 
+    /** The query of damaged sealed replicas whose answers the members' answers complete. */
+    private @Nullable ChunkRecovery sealedQuery;
+
     ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
         this.version = version;
@@ -57,6 +61,24 @@ final class ChunkRecovery {
                 AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
         holders.forEach(holder -> chunk.addMemberStorageIds(holder.getStorageId()));
         return new ChunkRecovery(scope, chunkId.fileId(), version, chunk.build());
+    }
+
+    /** Returns a recovery that adds the unsealed replicas of {@code chunk} to the answers of this sealed query. */
+    ChunkRecovery extendToPipeline(long pipelineVersion, AddChunk chunk) {
+        var recovery = new ChunkRecovery(scope, chunkId.fileId(), pipelineVersion, chunk);
+        recovery.sealedQuery = this;
+        return recovery;
+    }
+
+    /** Returns the end of the longest damaged sealed replica, or 0 unless {@link #extendToPipeline} created this recovery. */
+    long getSealedEndOffset() {
+        return listSealedAnswers().stream()
+                .mapToLong(FenceResult::getSealedEndOffset)
+                .reduce(0, Math::max);
+    }
+
+    private List<FenceResult> listSealedAnswers() {
+        return sealedQuery == null ? List.of() : sealedQuery.getEvidence().answers();
     }
 
     /** Makes the holders of a sealed replica ignore the flush points above {@code offset}. */
@@ -90,6 +112,9 @@ final class ChunkRecovery {
     }
 
     boolean isSealedQueryOf(long sealedVersion, List<ReportStream> holders) {
+        if (sealedQuery != null) {
+            return sealedQuery.isSealedQueryOf(sealedVersion, holders);
+        }
         return isSealedQuery()
                 && version == sealedVersion
                 && members.stream()
@@ -175,14 +200,28 @@ final class ChunkRecovery {
     }
 
     ChunkEvidence getEvidence() {
-        List<FenceResult> answers = new ArrayList<>(members.size());
+        List<FenceResult> answers = new ArrayList<>(listSealedAnswers());
         for (Member member : members) {
             if (member.answer != null) {
-                answers.add(member.answer);
+                answers.add(sealedQuery == null ? member.answer : markTailIfShort(member.answer));
             }
         }
         return new ChunkEvidence(
                 chunkId.chunkIndex(), answers, listAwaitedServers().isEmpty());
+    }
+
+    /** An unsealed replica that ends before a sealed one may be rolled back, so its end proves nothing. */
+    private FenceResult markTailIfShort(FenceResult answer) {
+        long endOffset = answer.getDamage().getLaterExtentsList().stream()
+                .mapToLong(Progress::getEndOffset)
+                .reduce(answer.getDurable().getEndOffset(), Math::max);
+        return endOffset >= getSealedEndOffset()
+                ? answer
+                : answer.toBuilder()
+                        .clearIsContinuous()
+                        .clearCommitted()
+                        .setDamage(answer.getDamage().toBuilder().setTail(ReplicaDamage.Tail.DAMAGED))
+                        .build();
     }
 
     /**

@@ -174,8 +174,9 @@ final class FileRecovery {
             // lost log.
             if (chunk.isSealedQuery()
                     ? !chunk.excludeShortReplicas(seal)
-                    : chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
-                            || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal))) {
+                    : seal.getEndOffset() > chunk.getSealedEndOffset()
+                            && (chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
+                                    || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal)))) {
                 isReplicated = false;
                 if (copies != null) {
                     chunk.startCopy(seal, copies, onCopyEnd);

@@ -60,11 +60,6 @@ final class RestoredChunks {
                 .filter(replica ->
                         replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
                 .toList();
-        if (current != null && needsPipeline(current, chunk, replicas, sealedReplicas)) {
-            return !current.isSealedQuery() && current.getVersion() >= pipelineVersion
-                    ? current
-                    : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
-        }
         OptionalLong sealedVersion = selectSealedVersion(sealedReplicas, pipelineVersion, interruptedEpoch);
         if (sealedVersion.isPresent()) {
             long version = sealedVersion.getAsLong();
@@ -73,9 +68,10 @@ final class RestoredChunks {
                     .map(TrackedReplica::stream)
                     .distinct()
                     .toList();
-            return current != null && current.isSealedQueryOf(version, holders)
-                    ? current
-                    : ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
+            if (current == null || !current.isSealedQueryOf(version, holders)) {
+                return ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
+            }
+            return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;
         }
         return current != null && (current.isSealedQuery() || current.getVersion() >= pipelineVersion)
                 ? current
@@ -83,12 +79,12 @@ final class RestoredChunks {
     }
 
     /** Returns whether the sealed replicas are too damaged for a decision, and a pipeline member has missed their seal. */
-    private static boolean needsPipeline(
-            ChunkRecovery current, AddChunk chunk, List<TrackedReplica> replicas, List<TrackedReplica> sealedReplicas) {
+    private static boolean needsPipeline(ChunkRecovery current, AddChunk chunk, List<TrackedReplica> replicas) {
         ChunkEvidence evidence = current.getEvidence();
-        return !sealedReplicas.isEmpty()
-                && sealedReplicas.stream().allMatch(replica -> replica.getState() == ReplicaState.CORRUPT)
-                && (!current.isSealedQuery() || (evidence.isComplete() && !evidence.isEndProven()))
+        return current.isSealedQuery()
+                && evidence.isComplete()
+                && evidence.hasReplica()
+                && !evidence.isEndProven()
                 && replicas.stream()
                         .anyMatch(replica -> replica.getState() == ReplicaState.UNSEALED
                                 && replica.report().getPipelineId() == chunk.getPipelineId());

@@ -55,7 +55,7 @@ final class SealedFlushPointSearch {
         if (query == null || query.getChunkIndex() != answer.getChunkIndex() || !answer.getIsPresent()) {
             return;
         }
-        answers.add(answer);
+        answers.add(answer.toBuilder().clearIsContinuous().build());
         Progress extent = new ChunkEvidence(answer.getChunkIndex(), answers, false).selectExtent();
         if (extent.getEndOffset() < endOffset) {
             return;

@@ -245,6 +245,74 @@ class RestoreTest {
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
 
+    @Test
+    void mergesDamagedSealedAndUnsealedReplicas() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.subList(1, 3).forEach(SimulatedNode::crashProcess);
+        closeAndBackUp();
+        flipBit(pipeline.getFirst(), 1000);
+        pipeline.subList(1, 3).forEach(server -> flipBit(server, 0));
+
+        cluster.restoreBackup(backup);
+        pipeline.subList(1, 3).forEach(SimulatedNode::startProcess);
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1000, false"})
+    void rolledBackReplicasDoNotShortenADamagedSealedOne(int damagedOffset, boolean isRecoverable) throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        var snapshots = pipeline.stream()
+                .map(server -> ScenarioFixture.getDisk(server).takeSnapshot())
+                .toList();
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        flipBit(pipeline.getFirst(), damagedOffset);
+        for (int index = 1; index < 3; index++) {
+            pipeline.get(index).crashProcess();
+            ScenarioFixture.getDisk(pipeline.get(index)).restoreSnapshot(snapshots.get(index));
+        }
+
+        cluster.restoreBackup(backup);
+        pipeline.subList(1, 3).forEach(SimulatedNode::startProcess);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isEqualTo(isRecoverable);
+        if (isRecoverable) {
+            assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A restore can miss a short packet between two damaged ones of a sealed replica")
+    void findsShortPacketBetweenTwoDamagedOnes() throws IOException {
+        startRecording(1);
+        flushBytes(30_000);
+        flushBytes(PATTERN_BYTES);
+        flushBytes(30_000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        closeAndBackUp();
+        flipBit(pipeline.getFirst(), 0);
+        flipBit(pipeline.getFirst(), 40_000);
+        pipeline.subList(1, 3).forEach(server -> flipBit(server, 30_000));
+
+        cluster.restoreBackup(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 6})
     void secondRestoreCopiesAFlushThatOneSealedReplicaHolds(int serverCount) throws IOException {

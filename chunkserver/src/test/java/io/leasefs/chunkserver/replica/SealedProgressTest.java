@@ -1,0 +1,35 @@
+package io.leasefs.chunkserver.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.FenceResult;
+import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SealedProgressTest {
+    private static final int REPLICA_BYTES = 64 << 20;
+
+    @Test
+    void probesOfDamagedReplicaRequestFewBytes() throws IOException {
+        var requestedBytes = new AtomicLong();
+        SealedReplica replica = Reflection.newProxy(SealedReplica.class, (_, method, arguments) -> {
+            if (method.getName().equals("readExtent")) {
+                return Progress.newBuilder().setEndOffset(REPLICA_BYTES).build();
+            }
+            requestedBytes.addAndGet((int) arguments[1]);
+            throw new DamagedReplicaException("every packet is damaged", null);
+        });
+
+        FenceResult result = SealedProgress.readProgress(replica, 0);
+
+        assertThat(result.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
+        assertThat(requestedBytes).hasValueLessThan(3L * Protocols.MAX_READ_BYTES);
+    }
+}
