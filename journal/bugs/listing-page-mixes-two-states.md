@@ -23,3 +23,6 @@ An S3 page can thus still show a final length without the next file. Listing aga
 `statusNeverShowsCloseThatFollowedRename` and `readerNeverShowsCloseThatFollowedRename`. `MountRaceTest.lookupConfirmsNameAfterResolvingOpenFile`.
 In `FileSystemTest`: `listingWithFinalLengthIncludesEntryCreatedBeforeTheClose`, and the expected failure
 `listingWithFlushedLengthIncludesEntryCreatedBeforeTheFlush`.
+
+An independent, model-run test of this fix measured its cost with 300 to 1,000 live files in one directory, on four shared cores. The slowest Hadoop
+listing of a run took 2 to 14 s instead of about 1 s, and that of S3 5 to 10 s, because both resolve each growing file in turn.

@@ -3,9 +3,11 @@ package io.leasefs.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,29 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
         assertThat(decodeFrames(directory, path + "?follow&start=0.9")).isEqualTo(frames);
         assertThat(decodeFrames(directory, path + "?follow&start=1.9")).isEqualTo(frames.subList(25, 75));
         assertThat(decodeFrames(directory, path + "?follow&start=end")).isEqualTo(frames.subList(50, 75));
+    }
+
+    @Test
+    @ExpectedFailure("?follow&start omits the audio whose own moof box precedes that of the first video fragment")
+    void startsWithAudioOfEarlierMoofBox(@TempDir Path directory) throws Exception {
+        String path = "/audio-first.mp4";
+        gateway.putFile(
+                path,
+                Clips.encodeClip(
+                        3,
+                        " -map 0:a -map 0:v" + Clips.H264_AND_AAC
+                                + " -f mp4 -movflags default_base_moof+empty_moov+frag_keyframe+separate_moof"));
+        Path clip = Files.write(
+                directory.resolve("clip.mp4"),
+                gateway.getPath(path + "?follow&start=1.5").body());
+        Path wholeClip = Files.write(
+                directory.resolve("whole.mp4"), gateway.getPath(path).body());
+
+        assertThat(countAudioBytes(clip)).isGreaterThan(countAudioBytes(wholeClip) / 2);
+    }
+
+    private static int countAudioBytes(Path clip) throws Exception {
+        return Clips.runFfmpeg("-i " + clip + " -map 0:a -f s16le -").length;
     }
 
     private static List<String> decodeFrames(Path directory, String target) throws Exception {

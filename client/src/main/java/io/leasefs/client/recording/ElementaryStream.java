@@ -44,8 +44,6 @@ final class ElementaryStream {
     /** The offsets of the latest frames, to find other streams that pause. */
     final ArrayDeque<Long> recentFrameOffsets = new ArrayDeque<>(4);
 
-    long frameCount;
-
     private Codec codec = Codec.UNKNOWN;
     private @Nullable ByteBuffer unitPrefix;
     private long unitOffset;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * all candidates since that stream's previous packet. A candidate that no open stream can refute is a boundary.
  *
  * <p>The next frame of a slow or interrupted stream can be seconds away, so a pause also closes a stream. A short pause
- * suffices if the stream's last packet looks like the end of a frame, or if the multiplexer writes frames contiguously.
+ * suffices if the stream's last packet looks like the end of a frame.
  */
 final class Multiplex {
     /**
@@ -64,12 +64,6 @@ final class Multiplex {
 
     private int primaryFrameCountSinceBoundary;
 
-    /** The PID of the last packet that was a null packet or a part of a PES packet. */
-    private int lastPid = -1;
-
-    /** Whether a frame has continued after a null packet or after a part of another stream's frame. */
-    private boolean hasInterleavedFrames;
-
     Multiplex(ScanResults results) {
         this.results = results;
         this.keyFrameFinder = new KeyFrameFinder(results, tables);
@@ -85,9 +79,6 @@ final class Multiplex {
             candidates.removeLast();
         }
         candidates.addLast(endOffset);
-        if (packet.getPid() == TransportPacket.NULL_PID) {
-            lastPid = TransportPacket.NULL_PID;
-        }
         if (endOffset - results.getBoundary() >= SHORT_PAUSE_BYTES) {
             closePausedStreams(endOffset - SHORT_PAUSE_BYTES, endOffset);
         }
@@ -125,10 +116,6 @@ final class Multiplex {
             stream.setCodec(tables.getCodec(packet.getPid()));
         }
         ElementaryStream.Event event = stream.addPacket(packet, startOffset);
-        if (event != ElementaryStream.Event.NONE && !stream.isSection()) {
-            hasInterleavedFrames |= event == ElementaryStream.Event.CONTINUATION && packet.getPid() != lastPid;
-            lastPid = packet.getPid();
-        }
         switch (event) {
             case NONE -> {}
             case PARTIAL_HEADER -> {
@@ -163,7 +150,6 @@ final class Multiplex {
         if (stream.isSection()) {
             return;
         }
-        stream.frameCount++;
         stream.recentFrameOffsets.addLast(frameOffset);
         int pauseFrameCount = stream.isVideo() ? SHORT_PAUSE_VIDEO_FRAME_COUNT : SHORT_PAUSE_AUDIO_FRAME_COUNT;
         while (stream.recentFrameOffsets.size() >= pauseFrameCount) {
@@ -196,10 +182,7 @@ final class Multiplex {
             if (stream.refutableOffset > pauseOffset || stream.hasPartialUnit()) {
                 return;
             }
-            boolean hasContiguousFrames = !hasInterleavedFrames && stream.frameCount > 1;
-            if (!stream.hasFrameEndHint()
-                    && !hasContiguousFrames
-                    && endOffset - stream.refutableOffset < LONG_PAUSE_BYTES) {
+            if (!stream.hasFrameEndHint() && endOffset - stream.refutableOffset < LONG_PAUSE_BYTES) {
                 return;
             }
             iterator.remove();

@@ -49,12 +49,24 @@ class TransportStreamTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {STUFFED_PAYLOAD_BYTES, 182, 183, FULL_PAYLOAD_BYTES})
+    @ValueSource(ints = {STUFFED_PAYLOAD_BYTES, 182, 183})
     void findsBoundaryInNullPacketsAfterFrame(int lastPayloadBytes) {
         scanStreamStart();
         scanFrame(VIDEO_PID, lastPayloadBytes);
         scanNullPackets(65 << 10);
 
+        assertThat(stream.getBoundary()).isEqualTo(stream.getOffset());
+    }
+
+    @Test
+    void needsLongPauseAfterFullPacket() {
+        scanStreamStart();
+        long frameOffset = stream.getOffset();
+        scanFrame(VIDEO_PID, FULL_PAYLOAD_BYTES);
+        scanNullPackets(400 << 10);
+        assertThat(stream.getBoundary()).isEqualTo(frameOffset);
+
+        scanNullPackets(113 << 10);
         assertThat(stream.getBoundary()).isEqualTo(stream.getOffset());
     }
 

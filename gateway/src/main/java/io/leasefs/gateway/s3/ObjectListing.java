@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.Validators;
 import io.leasefs.protocol.S3Names;
@@ -90,7 +91,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         FileStatus file;
         try {
             file = listedFile.isLengthLowerBound() && !servesPrefixes
-                    ? client.getStatus(listedFile.path())
+                    ? new InodeClient(client).getFileStatus(listedFile.inodeId())
                     : listedFile;
         } catch (NotFoundException _) {
             return false;
@@ -101,7 +102,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                 .addElement(
                         "ETag",
                         Validators.forFile(
-                                        file.path(),
+                                        listedFile.path(),
                                         file.inodeId(),
                                         file.length(),
                                         file.isOpen(),

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.S3Credentials;
@@ -99,6 +100,40 @@ final class S3Test {
     }
 
     @Test
+    void listingIncludesOpenFileThatIsRenamedWhileItsLengthIsUnknown() throws Exception {
+        LeaseFsClient client = gateway.cluster.client();
+        List<LocalNode> chunkServers = gateway.cluster.nodes().getChunkServers();
+        client.createDirectory("/renaming", true);
+        // The listing waits for the first file, and reaches the second after its rename.
+        try (var firstOutput = client.createFile("/renaming/0");
+                var output = client.createFile("/renaming/a")) {
+            firstOutput.write(1);
+            firstOutput.flush();
+            output.write(new byte[123]);
+            output.flush();
+            assertThat(startListing(client.getS3Credentials(), "/renaming")
+                            .get()
+                            .getText())
+                    .contains("<Size>123</Size>");
+            FutureTask<CommandResult> response;
+            try {
+                for (LocalNode server : chunkServers) {
+                    server.pause();
+                }
+                response = startListing(client.getS3Credentials(), "/renaming");
+                // Longer than the client's timeout for the lengths in a listing.
+                Thread.sleep(2000);
+                client.renamePath("/renaming/a", "/renaming/b", false);
+            } finally {
+                for (LocalNode server : chunkServers) {
+                    server.resume();
+                }
+            }
+            assertThat(response.get().getText()).containsOnlyOnce("<Size>123</Size>");
+        }
+    }
+
+    @Test
     void listingOfBucketThatIsRenamedIsWholeOrFails() throws Exception {
         LeaseFsClient client = gateway.cluster.client();
         // A recursive listing asks the leader once for each directory before it reaches the only key.
@@ -109,19 +144,7 @@ final class S3Test {
         S3Credentials keys = client.getS3Credentials();
         for (int index = 0; index < 20; index++) {
             String bucket = "/moving-" + index;
-            var response = new FutureTask<>(() -> runClient(createClient(
-                    Map.of(),
-                    List.of(
-                            "curl",
-                            "--silent",
-                            "--cacert",
-                            getAuthorityFile(),
-                            "--aws-sigv4",
-                            "aws:amz:us-east-1:s3",
-                            "--user",
-                            keys.getAccessKeyId() + ":" + keys.getSecretAccessKey(),
-                            endpoint + bucket))));
-            Thread.ofVirtual().start(response);
+            var response = startListing(keys, bucket);
             Thread.sleep(10L * index);
 
             client.renamePath(bucket, "/moving-" + (index + 1), false);
@@ -272,6 +295,23 @@ final class S3Test {
         var keys = new ArrayList<>(listing.findValuesAsText("Key"));
         keys.addAll(listing.path("CommonPrefixes").findValuesAsText("Prefix"));
         return keys;
+    }
+
+    private FutureTask<CommandResult> startListing(S3Credentials keys, String bucket) {
+        var response = new FutureTask<>(() -> runClient(createClient(
+                Map.of(),
+                List.of(
+                        "curl",
+                        "--silent",
+                        "--cacert",
+                        getAuthorityFile(),
+                        "--aws-sigv4",
+                        "aws:amz:us-east-1:s3",
+                        "--user",
+                        keys.getAccessKeyId() + ":" + keys.getSecretAccessKey(),
+                        endpoint + bucket))));
+        Thread.ofVirtual().start(response);
+        return response;
     }
 
     private CommandResult runAws(Map<String, String> keys, String... arguments) throws Exception {
