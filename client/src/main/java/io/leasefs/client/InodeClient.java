@@ -49,7 +49,15 @@ public final class InodeClient {
 
     /** Returns the status of a file with its visible length. */
     public FileStatus getFileStatus(long fileId) throws IOException {
-        ReaderGroup group = pickReaderGroup();
+        return resolveStatus(pickReaderGroup(), fileId);
+    }
+
+    /** Like {@link #getFileStatus}, but not for a replaced file. A signed request may use only this form. */
+    public FileStatus getUnreplacedFileStatus(long fileId) throws IOException {
+        return resolveStatus(client.pickReaderGroup(), fileId);
+    }
+
+    private static FileStatus resolveStatus(ReaderGroup group, long fileId) throws IOException {
         InodeStatus inode = waitForResult(group.resolveStatus(fileId, group.getOperationTimeout()));
         return FileStatus.fromInode(inode.getName(), inode, false);
     }

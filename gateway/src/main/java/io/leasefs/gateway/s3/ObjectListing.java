@@ -11,6 +11,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.Validators;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Map;
@@ -90,9 +91,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     private boolean tryAddObject(XmlDocument xml, String key, FileStatus listedFile) throws IOException {
         FileStatus file;
         try {
-            file = listedFile.isLengthLowerBound() && !servesPrefixes
-                    ? new InodeClient(client).getFileStatus(listedFile.inodeId())
-                    : listedFile;
+            file = listedFile.isLengthLowerBound() && !servesPrefixes ? resolveStatus(listedFile) : listedFile;
         } catch (NotFoundException _) {
             return false;
         }
@@ -112,6 +111,15 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                 .addElement("StorageClass", "STANDARD")
                 .closeElement();
         return true;
+    }
+
+    private FileStatus resolveStatus(FileStatus listedFile) throws IOException {
+        try {
+            return new InodeClient(client).getUnreplacedFileStatus(listedFile.inodeId());
+        } catch (PermissionDeniedException _) {
+            // A signed request gets this for the id of a deleted file too.
+            return client.getStatus(listedFile.path());
+        }
     }
 
     private boolean isVersion2() {

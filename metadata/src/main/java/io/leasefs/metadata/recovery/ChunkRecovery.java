@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkRecovery {
     private static final long FENCE_RETRY_TIMEOUT_NANOS = 3_000_000_000L;
+    private static final long SEALED_QUERY_RETRY_NANOS = 15_000_000_000L;
 
     private final LeaderScope scope;
     private final ChunkId chunkId;
@@ -44,6 +45,8 @@ final class ChunkRecovery {
 
     /** The query of damaged sealed replicas whose answers the members' answers complete. */
     private @Nullable ChunkRecovery sealedQuery;
+
+    private long sealedEndOffset;
 
     ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
@@ -67,18 +70,38 @@ final class ChunkRecovery {
     ChunkRecovery extendToPipeline(long pipelineVersion, AddChunk chunk) {
         var recovery = new ChunkRecovery(scope, chunkId.fileId(), pipelineVersion, chunk);
         recovery.sealedQuery = this;
+        recovery.sealedEndOffset = getEvidence().answers().stream()
+                .mapToLong(FenceResult::getSealedEndOffset)
+                .reduce(0, Math::max);
         return recovery;
     }
 
     /** Returns the end of the longest damaged sealed replica, or 0 unless {@link #extendToPipeline} created this recovery. */
     long getSealedEndOffset() {
-        return listSealedAnswers().stream()
-                .mapToLong(FenceResult::getSealedEndOffset)
-                .reduce(0, Math::max);
+        return sealedEndOffset;
+    }
+
+    /** Returns whether a new sealed query may find more packets than the one that this recovery extends. */
+    boolean needsNewSealedQuery() {
+        return sealedQuery != null
+                && !getEvidence().isEndProven()
+                && sealedQuery.members.stream()
+                        .anyMatch(member -> (member.hasReadError() || !hasCurrentAnswer(member))
+                                && scope.getNanos() - member.fenceNanos >= SEALED_QUERY_RETRY_NANOS
+                                && scope.directory().findResponsiveStream(member.storageId) != null);
     }
 
     private List<FenceResult> listSealedAnswers() {
-        return sealedQuery == null ? List.of() : sealedQuery.getEvidence().answers();
+        return sealedQuery == null
+                ? List.of()
+                : sealedQuery.members.stream()
+                        .filter(ChunkRecovery::hasCurrentAnswer)
+                        .map(member -> Objects.requireNonNull(member.answer))
+                        .toList();
+    }
+
+    private static boolean hasCurrentAnswer(Member member) {
+        return member.answer != null && member.stream != null && !isGone(member.stream);
     }
 
     /** Makes the holders of a sealed replica ignore the flush points above {@code offset}. */
@@ -182,6 +205,9 @@ final class ChunkRecovery {
 
     /** Forgets a replica that its server has lost since it answered or copied it. */
     void dropAnswer(ReportStream stream) {
+        if (sealedQuery != null) {
+            sealedQuery.dropAnswer(stream);
+        }
         finishedCopies.removeIf(copy -> copy.stream() == stream);
         for (Member member : members) {
             if (member.stream == stream && member.hasReplica()) {

@@ -68,7 +68,7 @@ final class RestoredChunks {
                     .map(TrackedReplica::stream)
                     .distinct()
                     .toList();
-            if (current == null || !current.isSealedQueryOf(version, holders)) {
+            if (current == null || !current.isSealedQueryOf(version, holders) || current.needsNewSealedQuery()) {
                 return ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
             }
             return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;

@@ -247,21 +247,69 @@ class RestoreTest {
 
     @Test
     void mergesDamagedSealedAndUnsealedReplicas() throws IOException {
-        startCluster(1, OPTIONS.withServerCounts(1, 3));
-        writer = writerClient.createFile(PATH);
-        flushBytes(1000);
-        flushBytes(1000);
-        ByteString backup = cluster.takeBackup();
-        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
-        pipeline.subList(1, 3).forEach(SimulatedNode::crashProcess);
-        closeAndBackUp();
-        flipBit(pipeline.getFirst(), 1000);
-        pipeline.subList(1, 3).forEach(server -> flipBit(server, 0));
+        OpenChunkBackup chunk = sealOnTheHeadAlone(2);
+        flipBit(chunk.pipeline().getFirst(), 1000);
 
-        cluster.restoreBackup(backup);
-        pipeline.subList(1, 3).forEach(SimulatedNode::startProcess);
+        restoreWithDamagedUnsealedReplicas(chunk, 0);
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void asksAgainForSealedReplicaBesideUnsealedOnesAfterReadError() throws IOException {
+        OpenChunkBackup chunk = sealOnTheHeadAlone(30);
+        byte[] pattern = Arrays.copyOfRange(writtenBytes, 15_000, 15_000 + PATTERN_BYTES);
+        SimulatedChunkServer head = chunk.pipeline().getFirst();
+        SimulatedDisk disk = ScenarioFixture.getDisk(head);
+        String path = ScenarioFixture.findStoredBytes(head, pattern).orElseThrow();
+        byte[] storedBytes = disk.readFile(path);
+        disk.makeSectorUnreadable(path, Bytes.indexOf(storedBytes, pattern));
+        restoreWithDamagedUnsealedReplicas(chunk, 15_000);
+        runForSeconds(10);
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+
+        // The mark as corrupt may have renamed the file. A write makes its sectors readable again.
+        try (var file = disk.mountDisk()
+                .openFile(ScenarioFixture.findStoredBytes(head, pattern).orElseThrow())) {
+            int position = Bytes.indexOf(storedBytes, pattern) - 512;
+            file.writeBytes(position, ByteBuffer.wrap(storedBytes, position, 1024));
+        }
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void acceptedLossIgnoresSealedReplicaOfDestroyedServer() throws IOException {
+        OpenChunkBackup chunk = sealOnTheHeadAlone(3);
+        chunk.pipeline().forEach(server -> flipBit(server, 2000));
+        restoreWithDamagedUnsealedReplicas(chunk, 1000);
+        runForSeconds(10);
+        replaceDisks(chunk.pipeline().subList(0, 1));
+        runForSeconds(10);
+
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(1000);
+    }
+
+    /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
+    private OpenChunkBackup sealOnTheHeadAlone(int packetCount) throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        for (int index = 0; index < packetCount; index++) {
+            flushBytes(1000);
+        }
+        var chunk = new OpenChunkBackup(cluster.takeBackup(), cluster.getPipeline(PATH));
+        chunk.pipeline().subList(1, 3).forEach(SimulatedNode::crashProcess);
+        closeAndBackUp();
+        return chunk;
+    }
+
+    private void restoreWithDamagedUnsealedReplicas(OpenChunkBackup chunk, int damagedOffset) throws IOException {
+        chunk.pipeline().subList(1, 3).forEach(server -> flipBit(server, damagedOffset));
+        cluster.restoreBackup(chunk.backup());
+        chunk.pipeline().subList(1, 3).forEach(SimulatedNode::startProcess);
     }
 
     @ParameterizedTest
@@ -317,12 +365,12 @@ class RestoreTest {
     @ValueSource(ints = {3, 6})
     void secondRestoreCopiesAFlushThatOneSealedReplicaHolds(int serverCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, serverCount));
-        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
+        OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
 
-        cluster.restoreBackup(flush.backup());
+        cluster.restoreBackup(chunk.backup());
         cluster.waitUntil(() -> cluster.getCommittedState().getIdAllocator().getGeneration() == 2);
         cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));
-        replaceDisks(flush.pipeline().subList(0, 2));
+        replaceDisks(chunk.pipeline().subList(0, 2));
 
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
@@ -330,9 +378,9 @@ class RestoreTest {
     @Test
     void shortSealedReplicaDoesNotCountAfterSecondRestore() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 12));
-        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
+        OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
 
-        restoreBackup(flush.backup());
+        restoreBackup(chunk.backup());
 
         assertThreeHoldersStoreTheLastBytes();
     }
@@ -341,11 +389,11 @@ class RestoreTest {
     @ExpectedFailure("A short sealed replica counts as whole if its server is absent during a second restore")
     void shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
-        PartialFlush flush = restoreWithFlushOnTheHeadAlone();
-        List<SimulatedChunkServer> shortHolders = flush.pipeline().subList(1, 3);
+        OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
+        List<SimulatedChunkServer> shortHolders = chunk.pipeline().subList(1, 3);
         shortHolders.forEach(SimulatedNode::crashProcess);
 
-        cluster.restoreBackup(flush.backup());
+        cluster.restoreBackup(chunk.backup());
         runForSeconds(5);
         client = cluster.createClient();
         runAdminCommand(AdminRequest.newBuilder().setAcceptMetadataLoss(Empty.getDefaultInstance()));
@@ -665,22 +713,22 @@ class RestoreTest {
         return lost;
     }
 
-    private record PartialFlush(ByteString backup, List<SimulatedChunkServer> pipeline) {}
+    private record OpenChunkBackup(ByteString backup, List<SimulatedChunkServer> pipeline) {}
 
     /** Leaves three sealed replicas of one version. Only the head's has the last flush, which was not acknowledged. */
-    private PartialFlush restoreWithFlushOnTheHeadAlone() throws IOException {
+    private OpenChunkBackup restoreWithFlushOnTheHeadAlone() throws IOException {
         writer = writerClient.createFile(PATH);
         flushBytes(1000);
-        var flush = new PartialFlush(cluster.takeBackup(), cluster.getPipeline(PATH));
+        var chunk = new OpenChunkBackup(cluster.takeBackup(), cluster.getPipeline(PATH));
         cluster.getNetwork()
                 .holdMessages(Messages.APPEND.and(
-                        Messages.matchSource(flush.pipeline().getFirst())));
+                        Messages.matchSource(chunk.pipeline().getFirst())));
         writeBytes(500);
         var _ = writer.getAsyncWriter().flush();
         cluster.runFor(Duration.ofMillis(10));
-        restoreBackup(flush.backup());
+        restoreBackup(chunk.backup());
         assertThat(client.readFile(PATH)).hasSize(1000);
-        return flush;
+        return chunk;
     }
 
     private void assertThreeHoldersStoreTheLastBytes() throws IOException {

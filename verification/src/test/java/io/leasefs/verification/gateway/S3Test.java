@@ -121,8 +121,8 @@ final class S3Test {
                     server.pause();
                 }
                 response = startListing(client.getS3Credentials(), "/renaming");
-                // Longer than the client's timeout for the lengths in a listing.
-                Thread.sleep(2000);
+                // The gateway requests several pages, and each waits 1 s for the lengths.
+                Thread.sleep(5000);
                 client.renamePath("/renaming/a", "/renaming/b", false);
             } finally {
                 for (LocalNode server : chunkServers) {

@@ -1,0 +1,13 @@
+# A restored recovery kept outdated answers of sealed replicas
+
+**Found by** an independent, model-run test of [the merge of sealed and unsealed replicas](fallback-to-rolled-back-replica.md), which caused it. A recovery
+went on waiting after a read error had ended, and `accept-data-loss` counted the bytes of a removed server.
+
+**Cause.** Once the recovery asked the unsealed replicas, nothing updated the answers of the sealed ones.
+
+**Fix.** Those answers count only while their server and replica remain. An undecided recovery starts again with the sealed replicas every 15 s if one had
+a read error or has reconnected. It cannot ask both kinds at once, because their answers look alike.
+
+**Cost.** None.
+
+**Tests.** `RestoreTest.asksAgainForSealedReplicaBesideUnsealedOnesAfterReadError` and `acceptedLossIgnoresSealedReplicaOfDestroyedServer`.
