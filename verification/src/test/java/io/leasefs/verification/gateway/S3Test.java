@@ -103,15 +103,15 @@ final class S3Test {
     void listingIncludesOpenFileThatIsRenamedWhileItsLengthIsUnknown() throws Exception {
         LeaseFsClient client = gateway.cluster.client();
         List<LocalNode> chunkServers = gateway.cluster.nodes().getChunkServers();
-        client.createDirectory("/renaming", true);
+        client.createDirectory("/renaming/d", true);
         // The listing waits for the first file, and reaches the second after its rename.
-        try (var firstOutput = client.createFile("/renaming/0");
-                var output = client.createFile("/renaming/a")) {
+        try (var firstOutput = client.createFile("/renaming/d/0");
+                var output = client.createFile("/renaming/d/a")) {
             firstOutput.write(1);
             firstOutput.flush();
             output.write(new byte[123]);
             output.flush();
-            assertThat(startListing(client.getS3Credentials(), "/renaming")
+            assertThat(startListing(client.getS3Credentials(), "/renaming?prefix=d%2F")
                             .get()
                             .getText())
                     .contains("<Size>123</Size>");
@@ -120,10 +120,10 @@ final class S3Test {
                 for (LocalNode server : chunkServers) {
                     server.pause();
                 }
-                response = startListing(client.getS3Credentials(), "/renaming");
-                // The gateway requests several pages, and each waits 1 s for the lengths.
-                Thread.sleep(5000);
-                client.renamePath("/renaming/a", "/renaming/b", false);
+                response = startListing(client.getS3Credentials(), "/renaming?prefix=d%2F");
+                // A listing waits 1 s for the lengths, and a writer seals its silent chunks after 4 s.
+                Thread.sleep(2000);
+                client.renamePath("/renaming/d/a", "/renaming/d/b", false);
             } finally {
                 for (LocalNode server : chunkServers) {
                     server.resume();
