@@ -15,6 +15,7 @@ import io.leasefs.protocol.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers ListObjectsV2, and ListObjects, which rclone uses by default. */
 record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
@@ -32,6 +33,15 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     private static final int MAX_KEY_COUNT = 1000;
 
     XmlDocument listObjects() throws IOException {
+        XmlDocument listing;
+        do {
+            listing = tryListObjects();
+        } while (listing == null);
+        return listing;
+    }
+
+    /** Returns null if an open file is gone before its size is known, because the other keys may then match no state. */
+    private @Nullable XmlDocument tryListObjects() throws IOException {
         String prefix = getParameter("prefix");
         String delimiter = getParameter("delimiter");
         if (!delimiter.isEmpty() && !delimiter.equals("/")) {
@@ -72,7 +82,10 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         }
         int keyCount = 0;
         for (KeyCursor.Entry entry : entries) {
-            if (entry.file() != null && tryAddObject(xml, entry.key(), entry.file())) {
+            if (entry.file() != null) {
+                if (!tryAddObject(xml, entry.key(), entry.file())) {
+                    return null;
+                }
                 keyCount++;
             }
         }
@@ -117,7 +130,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         try {
             return new InodeClient(client).getUnreplacedFileStatus(listedFile.inodeId());
         } catch (PermissionDeniedException _) {
-            // A signed request gets this for the id of a deleted file too.
+            // A signed request gets this for the id of a file that has left its prefix too.
             return client.getStatus(listedFile.path());
         }
     }

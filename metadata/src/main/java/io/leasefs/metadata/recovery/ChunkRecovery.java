@@ -86,8 +86,9 @@ final class ChunkRecovery {
         return sealedQuery != null
                 && !getEvidence().isEndProven()
                 && sealedQuery.members.stream()
-                        .anyMatch(member -> (member.hasReadError() || !hasCurrentAnswer(member))
-                                && scope.getNanos() - member.fenceNanos >= SEALED_QUERY_RETRY_NANOS
+                        .anyMatch(member -> (!hasCurrentAnswer(member)
+                                        || (member.hasReadError()
+                                                && scope.getNanos() - member.fenceNanos >= SEALED_QUERY_RETRY_NANOS))
                                 && scope.directory().findResponsiveStream(member.storageId) != null);
     }
 

@@ -293,6 +293,21 @@ class RestoreTest {
         assertThat(client.getStatus(PATH).length()).isEqualTo(1000);
     }
 
+    @Test
+    void acceptedLossCountsSealedReplicaOfRestartedServer() throws IOException {
+        OpenChunkBackup chunk = sealOnTheHeadAlone(3);
+        chunk.pipeline().forEach(server -> flipBit(server, 2000));
+        restoreWithDamagedUnsealedReplicas(chunk, 1000);
+        runForSeconds(8);
+        chunk.pipeline().getFirst().restartProcess();
+        runForSeconds(4);
+
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
     /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
     private OpenChunkBackup sealOnTheHeadAlone(int packetCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));

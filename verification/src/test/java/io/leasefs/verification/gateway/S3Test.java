@@ -102,34 +102,69 @@ final class S3Test {
     @Test
     void listingIncludesOpenFileThatIsRenamedWhileItsLengthIsUnknown() throws Exception {
         LeaseFsClient client = gateway.cluster.client();
-        List<LocalNode> chunkServers = gateway.cluster.nodes().getChunkServers();
         client.createDirectory("/renaming/d", true);
-        // The listing waits for the first file, and reaches the second after its rename.
-        try (var firstOutput = client.createFile("/renaming/d/0");
-                var output = client.createFile("/renaming/d/a")) {
-            firstOutput.write(1);
-            firstOutput.flush();
+        try (var output = client.createFile("/renaming/d/a")) {
             output.write(new byte[123]);
             output.flush();
             assertThat(startListing(client.getS3Credentials(), "/renaming?prefix=d%2F")
                             .get()
                             .getText())
                     .contains("<Size>123</Size>");
+            assertThat(listDuringRename("/renaming", "/renaming/d/a", "/renaming/d/b"))
+                    .containsOnlyOnce("<Size>123</Size>");
+        }
+    }
+
+    @Test
+    void listingIncludesKeyWhoseOpenFileIsReplaced() throws Exception {
+        LeaseFsClient client = gateway.cluster.client();
+        client.createDirectory("/replacing/d", true);
+        gateway.cluster.writeFile("/replacing/new", CONTENT, 100);
+        var output = client.createFile("/replacing/d/a");
+        output.write(1);
+        output.flush();
+
+        assertThat(listDuringRename("/replacing", "/replacing/new", "/replacing/d/a"))
+                .containsOnlyOnce("<Key>d/a</Key>");
+    }
+
+    @Test
+    void listingOfRenamedDirectoryHasAllKeysOrNone() throws Exception {
+        gateway.cluster.writeFile("/leaving/d/closed", CONTENT, 100);
+        try (var output = gateway.cluster.client().createFile("/leaving/d/open")) {
+            output.write(1);
+            output.flush();
+
+            String listing = listDuringRename("/leaving", "/leaving/d", "/leaving/e");
+
+            assertThat(listing).contains("<ListBucketResult");
+            assertThat(listing.contains("d/open")).isEqualTo(listing.contains("d/closed"));
+        }
+    }
+
+    /** Lists the prefix "d/", and renames a path while the lengths of the open files are unknown. */
+    private String listDuringRename(String bucket, String sourcePath, String targetPath) throws Exception {
+        LeaseFsClient client = gateway.cluster.client();
+        List<LocalNode> chunkServers = gateway.cluster.nodes().getChunkServers();
+        // The listing waits for this file, and reaches the others after the rename.
+        try (var firstOutput = client.createFile(bucket + "/d/0")) {
+            firstOutput.write(1);
+            firstOutput.flush();
             FutureTask<CommandResult> response;
             try {
                 for (LocalNode server : chunkServers) {
                     server.pause();
                 }
-                response = startListing(client.getS3Credentials(), "/renaming?prefix=d%2F");
+                response = startListing(client.getS3Credentials(), bucket + "?prefix=d%2F");
                 // A listing waits 1 s for the lengths, and a writer seals its silent chunks after 4 s.
                 Thread.sleep(2000);
-                client.renamePath("/renaming/d/a", "/renaming/d/b", false);
+                client.renamePath(sourcePath, targetPath, true);
             } finally {
                 for (LocalNode server : chunkServers) {
                     server.resume();
                 }
             }
-            assertThat(response.get().getText()).containsOnlyOnce("<Size>123</Size>");
+            return response.get().getText();
         }
     }
 
