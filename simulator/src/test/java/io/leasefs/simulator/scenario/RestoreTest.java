@@ -308,6 +308,35 @@ class RestoreTest {
         assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
     }
 
+    @Test
+    @ExpectedFailure("After a restore, accept-data-loss ignores an unsealed replica while a sealed holder hangs")
+    void acceptedLossCountsUnsealedReplicaBesideHungSealedHolder() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        flushBytes(1000);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.getLast().crashProcess();
+        closeAndBackUp();
+        pipeline.forEach(server -> flipBit(server, 2000));
+        pipeline.subList(0, 2).forEach(server -> flipBit(server, 1000));
+        cluster.restoreBackup(backup);
+        pipeline.getLast().startProcess();
+        runForSeconds(10);
+        pipeline.get(1).pauseProcess();
+        runForSeconds(6);
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        pipeline.getFirst().restartProcess();
+        runForSeconds(5);
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
     /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
     private OpenChunkBackup sealOnTheHeadAlone(int packetCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
