@@ -15,12 +15,19 @@ import java.util.stream.Stream;
 final class AuditFiles {
     static final String SUFFIX = ".jsonl";
 
+    /** Removes the oldest file of the series. */
+    interface Remover {
+        void removeFile(Path file) throws IOException;
+    }
+
     private final Path directory;
     private final String prefix;
     private final long maxFileBytes;
     private final int maxFileCount;
+    private final Remover remover;
 
-    AuditFiles(Path directory, String seriesName, long maxFileBytes, int maxFileCount) {
+    AuditFiles(Path directory, String seriesName, long maxFileBytes, int maxFileCount, Remover remover) {
+        this.remover = remover;
         this.directory = directory;
         this.prefix = seriesName + "-";
         this.maxFileBytes = maxFileBytes;
@@ -45,15 +52,11 @@ final class AuditFiles {
         }
         var files = new ArrayList<>(listFiles(directory, prefix));
         if (files.isEmpty() || Files.size(files.getLast()) >= maxFileBytes) {
-            long number = files.isEmpty() ? 0 : parseNumber(files.getLast()) + 1;
-            files.add(Files.createFile(
-                    directory.resolve(String.format(Locale.ROOT, "%s%010d%s", prefix, number, SUFFIX))));
-            try (var channel = FileChannel.open(directory)) {
-                channel.force(true);
-            }
+            files.add(Files.createFile(getNextFile(directory, prefix, files)));
+            syncDirectory(directory);
         }
         for (Path file : files.subList(0, Math.max(0, files.size() - maxFileCount))) {
-            Files.delete(file);
+            remover.removeFile(file);
         }
         try (var file = new RandomAccessFile(files.getLast().toFile(), "rw")) {
             // A crash or a full disk may have left part of a line.
@@ -66,7 +69,19 @@ final class AuditFiles {
         }
     }
 
-    private long parseNumber(Path file) {
+    /** Returns the name that follows {@code files}, a result of {@link #listFiles}. */
+    static Path getNextFile(Path directory, String prefix, List<Path> files) {
+        long number = files.isEmpty() ? 0 : parseNumber(prefix, files.getLast()) + 1;
+        return directory.resolve(String.format(Locale.ROOT, "%s%010d%s", prefix, number, SUFFIX));
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    private static long parseNumber(String prefix, Path file) {
         String name = file.getFileName().toString();
         return Long.parseLong(name, prefix.length(), name.length() - SUFFIX.length(), 10);
     }

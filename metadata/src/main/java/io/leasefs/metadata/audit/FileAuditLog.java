@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.protocol.wire.AuditPart;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReadAudit;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +37,12 @@ public final class FileAuditLog implements AuditLog, Closeable {
     private static final long WRITE_INTERVAL_MILLIS = 1000;
     private static final long MAX_FILE_BYTES = 32 << 20;
     private static final int MAX_FILE_COUNT = 32;
+    private static final long MAX_ARCHIVE_BYTES = 64 << 20;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    /** Beyond {@link #MAX_QUEUED_BYTES}, no token can take more than half of what is left of this reserve. */
+    private static final int RESERVED_QUEUE_BYTES = 32 << 20;
+
     private static final int EVENT_OVERHEAD_BYTES = 200;
     private static final int MAX_PART_BYTES = 256 << 10;
 
@@ -47,20 +53,26 @@ public final class FileAuditLog implements AuditLog, Closeable {
     private final AuditFiles adminFiles;
     private final AuditFiles clientFiles;
     private final LogPosition writtenPositionAtStart;
+    private final Object2LongOpenHashMap<String> queuedBytesByToken = new Object2LongOpenHashMap<>();
     private List<AuditEvent> queuedEvents = new ArrayList<>();
     private long queuedBytes;
     private long droppedEventCount;
     private boolean isWriteScheduled;
 
     public FileAuditLog(Path directory) throws IOException {
-        this(directory, MAX_FILE_BYTES);
+        this(directory, MAX_FILE_BYTES, MAX_ARCHIVE_BYTES);
     }
 
-    FileAuditLog(Path directory, long maxFileBytes) throws IOException {
+    FileAuditLog(Path directory, long maxFileBytes, long maxArchiveBytes) throws IOException {
         this.directory = directory;
         positionFile = directory.resolve("position");
-        adminFiles = new AuditFiles(directory, "admin", maxFileBytes, MAX_FILE_COUNT);
-        clientFiles = new AuditFiles(directory, "client", maxFileBytes, MAX_FILE_COUNT);
+        adminFiles = new AuditFiles(directory, "admin", maxFileBytes, MAX_FILE_COUNT, Files::delete);
+        clientFiles = new AuditFiles(
+                directory,
+                "client",
+                maxFileBytes,
+                MAX_FILE_COUNT,
+                new AuditArchive(directory, maxArchiveBytes)::archiveFile);
         writtenPositionAtStart = readPosition(positionFile);
     }
 
@@ -74,13 +86,22 @@ public final class FileAuditLog implements AuditLog, Closeable {
                         && position.getIndex() < writtenPositionAtStart.getIndex())) {
             return;
         }
-        if (queuedBytes > (event.isAdministrative() ? 2L : 1L) * MAX_QUEUED_BYTES) {
+        long limitBytes = event.isAdministrative()
+                ? 2L * MAX_QUEUED_BYTES
+                : MAX_QUEUED_BYTES + Math.max(0, RESERVED_QUEUE_BYTES - queuedBytesByToken.getLong(event.tokenName()));
+        if (queuedBytes > limitBytes) {
             droppedEventCount++;
             return;
         }
         queuedEvents.add(event);
-        queuedBytes += event.request().getSerializedSize() + EVENT_OVERHEAD_BYTES;
+        chargeEvent(event);
         scheduleWrite();
+    }
+
+    private synchronized void chargeEvent(AuditEvent event) {
+        long eventBytes = (long) event.request().getSerializedSize() + EVENT_OVERHEAD_BYTES;
+        queuedBytes += eventBytes;
+        queuedBytesByToken.addTo(event.tokenName(), eventBytes);
     }
 
     private synchronized void scheduleWrite() {
@@ -112,14 +133,13 @@ public final class FileAuditLog implements AuditLog, Closeable {
 
     private void writeEvents() {
         List<AuditEvent> events;
-        long eventBytes;
         long droppedCount;
         synchronized (this) {
-            eventBytes = queuedBytes;
             events = queuedEvents;
             droppedCount = droppedEventCount;
             queuedEvents = new ArrayList<>();
             queuedBytes = 0;
+            queuedBytesByToken.clear();
             droppedEventCount = 0;
             isWriteScheduled = false;
         }
@@ -146,7 +166,7 @@ public final class FileAuditLog implements AuditLog, Closeable {
                     error.toString());
             synchronized (this) {
                 queuedEvents.addAll(0, events);
-                queuedBytes += eventBytes;
+                events.forEach(this::chargeEvent);
                 scheduleWrite();
             }
         }

@@ -16,7 +16,6 @@ import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.TokenRecord;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ class FileAuditLogTest {
 
     @Test
     void keepsAdministrativeEventsWhileClientEventsRotate() throws IOException {
-        try (var log = new FileAuditLog(directory, 1)) {
+        try (var log = new FileAuditLog(directory, 1, 0)) {
             log.recordEvent(new AuditEvent(
                     0,
                     null,
@@ -51,16 +50,35 @@ class FileAuditLogTest {
     }
 
     @Test
-    @ExpectedFailure("the events of one token push those of another out of the audit log")
     void keepsEventOfOneTokenWhileThoseOfAnotherRotate() throws IOException {
-        try (var log = new FileAuditLog(directory, 1)) {
+        try (var log = new FileAuditLog(directory, 1, 600)) {
             log.recordEvent(
                     new AuditEvent(0, null, 0, "other", createDeletion(0).request(), null));
             for (int index = 0; index < 40; index++) {
                 log.recordEvent(createDeletion(index));
                 readLines(log);
             }
-            assertThat(readLines(log)).anyMatch(line -> line.contains("\"other\""));
+            // The archive has room for three more lines, and takes the newest.
+            assertThat(readLines(log)).hasSize(36).first().asString().contains("\"other\"");
+            assertThat(readLines(log).get(1)).contains("/file-5");
+        }
+    }
+
+    @Test
+    void keepsEventOfOneTokenWhileThoseOfAnotherFillTheQueue() throws IOException {
+        Path logDirectory = directory.resolve("audit");
+        try (var log = new FileAuditLog(logDirectory)) {
+            Files.createFile(logDirectory);
+            EditRequest largeRequest = EditRequest.newBuilder()
+                    .setDelete(Delete.newBuilder().setPath("a".repeat(100_000)))
+                    .build();
+            for (int index = 0; index < 1000; index++) {
+                log.recordEvent(new AuditEvent(0, null, 0, "other", largeRequest, null));
+            }
+            log.recordEvent(createDeletion(1));
+            Files.delete(logDirectory);
+
+            assertThat(readLines(log)).hasSizeLessThan(1000).last().asString().contains("/file-1");
         }
     }
 
