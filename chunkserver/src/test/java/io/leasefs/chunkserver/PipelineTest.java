@@ -230,16 +230,23 @@ final class PipelineTest {
     }
 
     @Test
-    void reportsLeaseAsActiveOnlyAtHeadAndWhileItAppends() {
+    void reportsLeaseAsActiveOnlyAtHeadAndWhileItsWriterIsConnected() {
         fixture.writeChunk(0, 100);
         fixture.scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(fixture.head.getReports().activeLeases)
-                .containsExactly(LeaseId.newBuilder()
+                .hasSizeGreaterThan(1)
+                .containsOnly(LeaseId.newBuilder()
                         .setFileId(FILE_ID)
                         .setEpoch(VERSION)
                         .build());
         assertThat(fixture.middle.getReports().activeLeases).isEmpty();
+
+        fixture.network.holdMessages(Envelope.matchMessage(PipelineRequest.class, _ -> true));
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        fixture.head.getReports().activeLeases.clear();
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(fixture.head.getReports().activeLeases).isEmpty();
     }
 
     private static void verifyFailure(Writer writer, ErrorCode expectedCode, Server expectedSuspect) {

@@ -67,7 +67,7 @@ public final class PipelineService {
         this.readers = readers;
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
-        this.watches = new WatchRegistry(table);
+        this.watches = new WatchRegistry(table, grants);
         this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes);
         table.addChangeListener(watches::notifyWatches);
         volumes.addHealthListener(this::publishDelays);
@@ -101,8 +101,9 @@ public final class PipelineService {
         List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfDecommissioned);
     }
 
-    /** Returns the leases under which this server, as a head, received packets since the previous call. */
+    /** Returns the leases of the writers from which this server, as a head, has heard since the previous call. */
     public List<LeaseId> drainActiveLeases() {
+        writeStreams.forEach(ReplicaWriteStream::recordActivityOfConnection);
         List<LeaseId> leases = activeLeases;
         activeLeases = new ArrayList<>();
         if (++activityPeriod % 2 == 0) {

@@ -32,6 +32,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
     private final Long2ObjectMap<SessionStream> streams = new Long2ObjectLinkedOpenHashMap<>();
     private HeartbeatMonitor monitor;
     private ReaderConnections.@Nullable Registration registration;
+    private long lastReceivePeriod = -1;
     private int backlogCount;
     private boolean isPaused;
     private boolean isClosed;
@@ -45,6 +46,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
     @Override
     public void onMessage(PipelineRequest request, ByteBuf payload) {
         monitor.recordReceive();
+        lastReceivePeriod = service.activityPeriod;
         long streamId = request.getStreamId();
         SessionStream stream = streams.get(streamId);
         switch (request.getBodyCase()) {
@@ -84,6 +86,10 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         } else if (++backlogCount == MAX_BACKLOG_COUNT) {
             service.loop.execute(this::close);
         }
+    }
+
+    boolean hasReceivedInPeriod() {
+        return lastReceivePeriod == service.activityPeriod;
     }
 
     void removeStream(long streamId) {
@@ -155,7 +161,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         var chunkId = new ChunkId(query.getFileId(), query.getChunkIndex());
         ReplicaView view = service.table.describeView(chunkId, query.getPipelineId());
         if (query.getWatch() && view.getState() == ReplicaView.State.CONTINUOUS) {
-            addStream(streamId, service.watches.addWatch(this, streamId, chunkId, query.getPipelineId(), view));
+            addStream(streamId, service.watches.addWatch(this, streamId, query, view));
         }
         sendResponse(streamId, PipelineResponse.newBuilder().setReplicaView(view));
     }

@@ -157,14 +157,19 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         } else {
             target.getStored().appendPackets(packets.retainedDuplicate(), this);
         }
-        if (activityPeriod != service.activityPeriod) {
+        recordActivity();
+    }
+
+    /** A heartbeat shows that an idle writer runs, although it may not have found a new leader yet. */
+    void recordActivityOfConnection() {
+        if (session.hasReceivedInPeriod()) {
             recordActivity();
         }
     }
 
     private void recordActivity() {
-        activityPeriod = service.activityPeriod;
-        if (isHead()) {
+        if (activityPeriod != service.activityPeriod && isHead()) {
+            activityPeriod = service.activityPeriod;
             service.activeLeases.add(LeaseId.newBuilder()
                     .setFileId(create.getFileId())
                     .setEpoch(create.getVersion())

@@ -26,7 +26,6 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -45,7 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends ScenarioFixture {
     @Test
-    @ExpectedFailure("An idle writer loses its lease if it needs over a lease timeout to reach a new leader")
     void keepsLeaseOfIdleWriterThatReconnectsSlowly() throws IOException {
         Recording recording = startRecording(1000);
         for (SimulatedMetadataServer follower : listFollowers()) {

@@ -1,0 +1,13 @@
+# An idle writer lost its lease if it reached a new leader too late
+
+Known from the lease storms, and shown on real processes: the writer was kept from the metadata servers for 20 s after the leader's crash, with a lease timeout of 6 s.
+
+**Cause.** A head reported a lease as active only if it had received packets, although an idle writer sends it heartbeats.
+
+**Fix.** A head reports the lease of each write stream on whose connection it has received anything. A paused or crashed writer sends nothing, so its lease expires as before.
+
+**Cost.** The heartbeats name idle streams and reserved chunks too. An idle writer that reaches only its chunk servers keeps its lease, as an active one did.
+
+**Limit.** A writer that has no chunk yet, or reaches none of its heads either, is silent everywhere. No server can tell it from a crashed one, so its lease expires.
+
+**Tests.** `FailoverTest.keepsLeaseOfIdleWriterThatReconnectsSlowly` and `PipelineTest.reportsLeaseAsActiveOnlyAtHeadAndWhileItsWriterIsConnected`.
