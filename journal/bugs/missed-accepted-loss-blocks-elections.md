@@ -1,4 +1,4 @@
-# A member that missed an accepted loss blocks elections
+# A member that missed an accepted loss blocked elections
 
 **Found by** an independent, model-run test of `accept-metadata-loss`. One member was down during the command, and the two others restarted
 before it returned. All three ran, but none led until `override-vote-gate` ran on those two. No data was lost.
@@ -6,6 +6,12 @@ before it returned. All three ran, but none led until `override-vote-gate` ran o
 **Cause.** A member counts no answer of a peer that has `raft/lost-entries`, so that a [stale log](longer-stale-log-overwrote-newest-metadata.md) cannot
 overwrite its own. Only a leader clears that marker.
 
-**Open.** A member could count the answer if its own last term is an override's step above the peer's. But a newest directory has such a term too
-if an earlier override lies among the lost entries. Telling the two apart needs the accepted loss in a file that the gate reads before the replay.
-That was not built. `RolledBackMemberTest.electsAfterRestartWithMemberThatMissedTheAcceptedLoss` is expected to fail.
+**Fix.** The marker holds the generation that accepting the loss reaches, which is above all that the chunk servers had shown. A member whose image has that
+generation continues the marked log, and counts its answer. A term would not do: a newest directory has a much later term too, if an override lies among the lost entries.
+
+**Cost.** Two wire fields, and 8 bytes in the marker, which earlier releases do not read.
+
+**Limit.** The wait remains if the member stopped before the loss was logged, or the others stopped before their images were written. Either takes about a second.
+The rule trusts the generation as all ids do: a lost generation that no connected chunk server has seen is issued again.
+
+**Tests.** `RolledBackMemberTest.electsAfterRestartWithMemberThatMissedTheAcceptedLoss`, and `ignoresMemberWhoseLossIsNotTheAcceptedOne` for the other side.

@@ -165,6 +165,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     }
 
     @Override
+    public int getGenerationAfterLoss() {
+        return state.getMaintenance().getGenerationAfterLoss();
+    }
+
+    @Override
     public LogState getLogState() {
         if (leader == null) {
             return LogState.LOG_STATE_UNKNOWN;

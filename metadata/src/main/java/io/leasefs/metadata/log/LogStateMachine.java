@@ -31,6 +31,11 @@ public interface LogStateMachine {
         return LogState.LOG_STATE_UNKNOWN;
     }
 
+    /** Returns the generation to which accepting a logged loss raises the applied state, or 0. */
+    default int getGenerationAfterLoss() {
+        return 0;
+    }
+
     /** Captures the state after the last applied entry, in time that does not depend on the chunk count. */
     FrozenImage freezeImage();
 

@@ -192,8 +192,8 @@ final class RaftMember implements AutoCloseable {
         return term;
     }
 
-    void recordLogState(LogState logState) {
-        state.recordLogState(logState);
+    void recordLogState(LogState logState, int generationAfterLoss) {
+        state.recordLogState(logState, generationAfterLoss);
     }
 
     /**
@@ -239,6 +239,7 @@ final class RaftMember implements AutoCloseable {
         ProbeResponse.Builder response = gate.createResponse(state.getTerm(), getLastPosition(false));
         Optional.ofNullable(serviceMonitor.getContacts()).ifPresent(response::setContacts);
         return response.setHasLostEntries(state.hasLostEntries())
+                .setGenerationAfterLoss(state.getGenerationAfterLoss())
                 .setGeneration(bridge.getGeneration())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setAppliedIndex(bridge.getAppliedIndex())
@@ -384,9 +385,13 @@ final class RaftMember implements AutoCloseable {
                 && response.getLastLogTerm() >= position.term() + MIN_OVERRIDE_TERM_STEP) {
             obsoleteLogEndIndex = position.index();
         }
+        // That generation is above all that preceded the loss, so only accepting the loss has reached it.
+        boolean isLossAccepted =
+                response.getGenerationAfterLoss() > 0 && bridge.getGeneration() >= response.getGenerationAfterLoss();
         // A log that has lost entries uses their terms and indexes again, so even a longer one may lack those of this
         // log.
         if (response.getHasLostEntries()
+                && !isLossAccepted
                 && !state.hasLostEntries()
                 && ((position.index() > 0 && !state.isIncomplete())
                         || response.getLastLogIndex() < position.index()

@@ -28,6 +28,7 @@ final class ServiceMonitor {
     private final PeerTransport transport;
     private final StoredState state;
     private volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
+    private volatile int generationAfterLoss;
     private final Map<String, Follower> followersByAddress = new HashMap<>();
     private CompletableFuture<Contacts> sample = CompletableFuture.completedFuture(Contacts.getDefaultInstance());
     private int stalledCheckCount;
@@ -70,9 +71,11 @@ final class ServiceMonitor {
 
     private Contacts sampleStateMachine() {
         LogState newState = stateMachine.getLogState();
-        if (newState != logState) {
+        int newGeneration = stateMachine.getGenerationAfterLoss();
+        if (newState != logState || newGeneration != generationAfterLoss) {
+            generationAfterLoss = newGeneration;
             logState = newState;
-            Thread.startVirtualThread(() -> state.recordLogState(logState));
+            Thread.startVirtualThread(() -> state.recordLogState(logState, generationAfterLoss));
         }
         return stateMachine.getContacts();
     }
@@ -92,7 +95,11 @@ final class ServiceMonitor {
                     .exceptionally(_ -> ProbeResponse.getDefaultInstance())
                     .getNow(ProbeResponse.getDefaultInstance());
             follower.probe = transport.probePeer(
-                    address, ProbeRequest.newBuilder().setLogState(logState).build());
+                    address,
+                    ProbeRequest.newBuilder()
+                            .setLogState(logState)
+                            .setGenerationAfterLoss(generationAfterLoss)
+                            .build());
             if (response.hasContacts()) {
                 follower.isolationDetector
                         .checkContacts(contacts, response.getContacts())

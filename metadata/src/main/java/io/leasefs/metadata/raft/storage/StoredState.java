@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.google.common.primitives.Ints;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.UnsupportedFormatException;
@@ -54,12 +55,14 @@ public final class StoredState implements JRaftServiceFactory {
     private @Nullable Runnable initialImageInstaller;
     private volatile boolean isIncomplete;
     private volatile boolean hasLostEntries;
+    private volatile int generationAfterLoss;
 
     private StoredState(Path directory, MemberContext context, LogStateMachine stateMachine) throws IOException {
         this.directory = directory;
         hasDamagedCopy = DurableFiles.checkExistence(directory.resolveSibling(DAMAGED_DIRECTORY));
         isIncomplete = DurableFiles.checkExistence(directory.resolve(MARKER_FILE));
         hasLostEntries = DurableFiles.checkExistence(directory.resolve(LOSS_FILE));
+        generationAfterLoss = hasLostEntries ? readGenerationAfterLoss(directory.resolve(LOSS_FILE)) : 0;
         if (DurableFiles.checkExistence(directory.resolve(DIVERGENCE_FILE))) {
             throw new DamagedStateException("it holds applied entries that the leader lacks");
         }
@@ -208,23 +211,42 @@ public final class StoredState implements JRaftServiceFactory {
         return hasLostEntries;
     }
 
+    /** Returns the generation that accepting the loss reaches at least, or 0 if that is unknown. */
+    public int getGenerationAfterLoss() {
+        return generationAfterLoss;
+    }
+
     /** Keeps a leader's finding with the log that it concerns. It blocks only if the finding has changed. */
-    public void recordLogState(LogState logState) {
-        if (logState == (hasLostEntries ? LogState.INTACT : LogState.LOST_ENTRIES)) {
-            storeLoss(logState == LogState.LOST_ENTRIES);
+    public void recordLogState(LogState logState, int newGenerationAfterLoss) {
+        if (logState == LogState.INTACT && hasLostEntries) {
+            storeLoss(false, 0);
+        } else if (logState == LogState.LOST_ENTRIES
+                && (!hasLostEntries || newGenerationAfterLoss > generationAfterLoss)) {
+            storeLoss(true, newGenerationAfterLoss);
         }
     }
 
-    private synchronized void storeLoss(boolean isLost) {
+    private synchronized void storeLoss(boolean isLost, int newGenerationAfterLoss) {
+        generationAfterLoss = isLost ? Math.max(generationAfterLoss, newGenerationAfterLoss) : 0;
         hasLostEntries = isLost;
         try {
             if (isLost) {
-                DurableFiles.replaceFile(directory.resolve(LOSS_FILE), new byte[0]);
+                DurableFiles.writeChecksummedFile(directory.resolve(LOSS_FILE), Ints.toByteArray(generationAfterLoss));
             } else {
                 DurableFiles.deletePath(directory.resolve(LOSS_FILE));
             }
         } catch (IOException e) {
             logger.warn("Cannot update {}: {}", directory.resolve(LOSS_FILE), e.toString());
+        }
+    }
+
+    /** An empty or damaged marker still counts, without a generation. */
+    private static int readGenerationAfterLoss(Path file) throws IOException {
+        try {
+            byte[] bytes = DurableFiles.readChecksummedFile(file);
+            return bytes.length == Integer.BYTES ? Ints.fromByteArray(bytes) : 0;
+        } catch (DamagedStateException _) {
+            return 0;
         }
     }
 

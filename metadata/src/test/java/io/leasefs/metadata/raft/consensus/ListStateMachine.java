@@ -25,6 +25,7 @@ final class ListStateMachine implements LogStateMachine {
     final AtomicInteger loadedImageCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile boolean hasLed;
+    volatile int generationAfterLoss;
     volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
     volatile Contacts contacts = Contacts.getDefaultInstance();
     volatile CompletableFuture<Void> applyRelease = CompletableFuture.completedFuture(null);
@@ -58,6 +59,11 @@ final class ListStateMachine implements LogStateMachine {
     @Override
     public int getGeneration() {
         return entries.contains(GENERATION_ENTRY) ? 1 : 0;
+    }
+
+    @Override
+    public int getGenerationAfterLoss() {
+        return generationAfterLoss;
     }
 
     @Override

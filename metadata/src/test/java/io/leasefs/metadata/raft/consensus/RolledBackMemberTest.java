@@ -331,34 +331,49 @@ class RolledBackMemberTest {
     }
 
     @Test
-    @ExpectedFailure("a member that missed an accepted loss does not open the vote gates of the others")
     void electsAfterRestartWithMemberThatMissedTheAcceptedLoss() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-            try {
-                group.commitEntries(3);
-                group.assertAcknowledgedEntriesEverywhere();
-                TestMember absentMember =
-                        group.getOtherMembers(group.waitForLeader()).getFirst();
-                group.members.forEach(member -> member.stateMachine.logState = LogState.LOST_ENTRIES);
-                waitUntil(
-                        "the absent member knows of the loss",
-                        () -> Files.exists(absentMember.directory.resolve("raft/lost-entries")));
-                absentMember.stop();
-                List<TestMember> otherMembers = group.getOtherMembers(absentMember);
-                otherMembers.forEach(member -> member.stateMachine.logState = LogState.INTACT);
-                acceptLoss(group);
-                waitUntil(
-                        "the other members forget the loss",
-                        () -> otherMembers.stream()
-                                .noneMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
-                otherMembers.forEach(TestMember::stop);
-                TestGroup.startMembers(group.members);
-            } catch (AssertionError error) {
-                throw new IllegalStateException("the set-up failed, which is not the expected failure", error);
-            }
+            restartWithMemberThatMissedTheAcceptedLoss(group, 1);
 
-            assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
         }
+    }
+
+    /** The marked log needs a later generation, so the others' generation is among its lost entries. */
+    @Test
+    void ignoresMemberWhoseLossIsNotTheAcceptedOne() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            restartWithMemberThatMissedTheAcceptedLoss(group, 2);
+
+            group.assertNoElection();
+        }
+    }
+
+    private static void restartWithMemberThatMissedTheAcceptedLoss(TestGroup group, int generationAfterLoss)
+            throws IOException {
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+        TestMember absentMember = group.getOtherMembers(group.waitForLeader()).getFirst();
+        group.members.forEach(member -> member.stateMachine.generationAfterLoss = generationAfterLoss);
+        group.members.forEach(member -> member.stateMachine.logState = LogState.LOST_ENTRIES);
+        waitUntil(
+                "the absent member knows of the loss",
+                () -> Files.exists(absentMember.directory.resolve("raft/lost-entries")));
+        absentMember.stop();
+        List<TestMember> otherMembers = group.getOtherMembers(absentMember);
+        otherMembers.forEach(member -> member.stateMachine.logState = LogState.INTACT);
+        acceptLoss(group);
+        waitUntil(
+                "the other members forget the loss",
+                () -> otherMembers.stream()
+                        .noneMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
+        waitUntil(
+                "their images hold the generation",
+                () -> otherMembers.stream()
+                        .allMatch(member -> member.findImage().isPresent()));
+        otherMembers.forEach(TestMember::stop);
+        TestGroup.startMembers(group.members);
     }
 
     private static void acceptLoss(TestGroup group) {
