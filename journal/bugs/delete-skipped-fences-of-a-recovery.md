@@ -4,8 +4,7 @@
 
 **Cause.** The delete waited only for files that were not in recovery, but a recovery's fences may still be in transit.
 
-**Fix.** A permanent delete waits for every open file. A move to the trash does not change a file in recovery, so it still does not
-wait. That recovery includes any acknowledged flush, and the trash keeps it, as in 0.2.0.
+**Fix.** A delete waits for every open file; see [flush-acknowledged-after-delete.md](flush-acknowledged-after-delete.md).
 
 **Cost.** Deleting a file in recovery takes one more round trip.
 

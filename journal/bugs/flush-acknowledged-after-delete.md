@@ -1,22 +1,27 @@
 # The writer of a deleted file had flushes acknowledged after the delete had returned
 
-Known from the design, and shown in the simulator.
+Known from the design, and shown in the simulator and on real processes.
 
-**Cause.** A flush needs no leader. The leader answered the delete and sent the fences at the same time, and those of a large tree only as it was reclaimed.
+**Cause.** A flush needs no leader, and the leader answered the delete without the fences. A first fix waited for them, but only
+in the memory of the leader that applied the edit, and reported success when it gave up. So the bug remained for silent servers, after 10 s, in a retry after a
+failover or a lost connection, for a file in recovery that moved to the trash, and for emptying the trash. That wait also covered
+every edit of a log entry, and the delete of a large tree waited for unrelated files in the trash.
 
-**Fix.** `DelayedDeletes` fences the open chunks of a deleted or replaced file, and answers the edit once one member of each has answered.
+**Fix.** Applying a client's edit lists the open chunks of exactly the files that it removes, in its response. From log version 6 on that list is
+recorded with the response, so every leader knows it for a retry. `DelayedDeletes` repeats the fences until one member of each chunk has answered. After 10 s
+the response names a remaining chunk, and the client fails with `OUTCOME_UNKNOWN` and abandons a lease that the edit granted. Success thus implies the fence.
 
-**Cost.** Such an edit takes one more round trip, and up to 10 s if no member answers. Deletes, overwrites and closes in the same log entry wait with it.
+**Rejected.** An unbounded wait would hold the session's window of request ids, and so stall its other edits. A server that is declared dead proves
+nothing, because it may only be cut off from the leader. The fence cannot precede the edit, which may be refused.
 
-**What stays open.** The answer does not wait for silent members, beyond 10 s, or in a retry after a failover or a lost connection. Other clients see the
-delete when it commits.
+**Cost.** One round trip for such an edit. If all three servers of an open chunk are down, deleting or overwriting its file takes effect but reports an error after 10 s,
+unless all three are unregistered. A client before 0.3.0 ignores the list, and takes that answer for a success. A session records at most 64 MiB of such lists; a retry beyond that
+gets the error. Until all metadata servers are upgraded, a retry does not wait.
 
-Closing that needs one of two things. A flush could ask the leader, but recordings must go on without one. Or the delete could wait for the fence without
-a bound. The leader cannot tell a pipeline that only the writer reaches from one whose servers are gone, so a file on three failed servers could not be deleted,
-and deleting is the remedy for such a file. A lease in real time on the chunk servers would make safety depend on clocks. The fence cannot precede the edit
-either, because the edit may be refused.
+**Not part of the promise.** Other clients see the delete when it commits. Expiry from the trash has no caller that it could answer.
 
-No reader sees such a flush. A file in the trash keeps it, and a permanent delete discards it with the rest of the file.
+**On real processes,** with the chunk servers cut off from the metadata servers: before, the delete succeeded and the next flush was acknowledged, with and without a failover.
 
-**Tests.** `OpenFileNamespaceTest.deleteWaitsForDelayedFences` and `TrashTest.permanentDeleteOfLargeTreeFencesItsWriterBeforeItReturns`. The expected failure
-`flushFailsOnceDeleteHasReturned` shows the rest.
+**Tests.** In `OpenFileNamespaceTest`, these failed before: `deleteDoesNotSucceedWhileWriterCanFlush`, `overwriteThatCannotFenceAbandonsItsLease`,
+`retryAtRestartedLeaderWaitsForFences`, `moveToTrashWaitsForFencesOfRecoveryThatHasJustStarted`, `emptyingTheTrashWaitsForFences` and
+`deleteOfLargeTreeDoesNotWaitForUnrelatedFileInTrash`. `LogFormatTest.recordsUnfencedChunksFromVersion6` covers the image.

@@ -213,7 +213,7 @@ public final class MetadataClient {
     }
 
     /** Runs {@code expiredHandler} if the session is gone and the edit is known not to have been applied. */
-    private static void startEdit(
+    private void startEdit(
             Session session,
             MetadataCall call,
             CompletableFuture<?> result,
@@ -226,6 +226,12 @@ public final class MetadataClient {
         call.result.whenComplete((response, error) -> {
             if (error != null) {
                 result.completeExceptionally(error);
+            } else if (response.getEditResult().getUnfencedChunksCount() > 0) {
+                abandonGrant(session, response.getEditResult());
+                result.completeExceptionally(LeaseFsException.create(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the open file was deleted or replaced, but its writer may still have flushes acknowledged,"
+                                + " because none of its chunk servers has answered the metadata leader"));
             } else if (!response.hasFailure()) {
                 successHandler.accept(response.getEditResult());
             } else if (!session.detectExpiry(response)) {

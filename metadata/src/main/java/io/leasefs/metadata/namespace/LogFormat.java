@@ -18,8 +18,11 @@ public final class LogFormat {
     /** Release 0.2.0. Its stored messages have only field numbers below 500. */
     public static final int VERSION_4 = 4;
 
+    /** Development builds of 0.3.0. Its stored messages have only field numbers below 600. */
     public static final int VERSION_5 = 5;
-    public static final int CURRENT_VERSION = VERSION_5;
+
+    public static final int VERSION_6 = 6;
+    public static final int CURRENT_VERSION = VERSION_6;
 
     private LogFormat() {}
 
@@ -33,6 +36,7 @@ public final class LogFormat {
         return switch (version) {
             case VERSION_3 -> (Edit) removeFields(edit, 100);
             case VERSION_4 -> (Edit) removeFields(edit, 500);
+            case VERSION_5 -> (Edit) removeFields(edit, 600);
             default -> edit;
         };
     }

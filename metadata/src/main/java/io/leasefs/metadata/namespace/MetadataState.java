@@ -52,6 +52,7 @@ public final class MetadataState {
     private final Retention retention;
     private final RetentionGuard retentionGuard;
     private final ChunkServerTable chunkServers;
+    private final UnfencedChunkCollector unfencedChunks;
     private long appliedIndex;
     private Maintenance maintenance;
     private List<HoldRecord> holdsToLoad;
@@ -77,6 +78,8 @@ public final class MetadataState {
         header.getFeedsList().forEach(feeds::putFeed);
         feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
         listeners.add(feedEditor);
+        unfencedChunks = new UnfencedChunkCollector(namespace, openFiles);
+        listeners.add(unfencedChunks);
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
     }
@@ -286,24 +289,11 @@ public final class MetadataState {
             throws IOException {
         switch (edit.getOperationCase()) {
             case CLIENT_EDIT -> {
-                return sessions.applyOnce(edit.getClientEdit(), () -> {
-                    long lastEntryId = namespace.getTrash().getLastEntryId();
-                    String publicationPath = findPublicationPath(edit.getClientEdit());
-                    MetadataResponse response;
-                    try {
-                        response = applyClientEdit(edit.getClientEdit(), timeMillis);
-                    } catch (LeaseFsException error) {
-                        response = createResponse(error);
-                    }
-                    observer.onEditApplied(
-                            editIndex,
-                            edit.getClientEdit(),
-                            response,
-                            response.hasFailure()
-                                    ? publicationPath
-                                    : namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
-                    return response;
-                });
+                return sessions.applyOnce(
+                        edit.getClientEdit(),
+                        getLogFormatVersion(),
+                        () -> unfencedChunks.collectChunks(
+                                () -> observeClientEdit(edit, timeMillis, editIndex, observer)));
             }
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
@@ -348,6 +338,23 @@ public final class MetadataState {
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
         }
         return SUCCESS;
+    }
+
+    private MetadataResponse observeClientEdit(Edit edit, long timeMillis, int editIndex, EditObserver observer) {
+        long lastEntryId = namespace.getTrash().getLastEntryId();
+        String publicationPath = findPublicationPath(edit.getClientEdit());
+        MetadataResponse response;
+        try {
+            response = applyClientEdit(edit.getClientEdit(), timeMillis);
+        } catch (LeaseFsException error) {
+            response = createResponse(error);
+        }
+        observer.onEditApplied(
+                editIndex,
+                edit.getClientEdit(),
+                response,
+                response.hasFailure() ? publicationPath : namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
+        return response;
     }
 
     /** Returns the path at which {@code request} publishes a file by closing it, or null. */
@@ -514,6 +521,13 @@ public final class MetadataState {
         public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
             for (StateListener listener : listeners) {
                 listener.onFileChanged(before, after);
+            }
+        }
+
+        @Override
+        public void onTreeRemoved(Inode root) {
+            for (StateListener listener : listeners) {
+                listener.onTreeRemoved(root);
             }
         }
 

@@ -289,6 +289,7 @@ public final class Namespace {
                 removeFile(requireNonNull(findFile(file.id())));
                 return;
             }
+            reportRemoval(existing);
             removeChild(existing, timeMillis);
             removeFile(existing);
         }
@@ -360,6 +361,7 @@ public final class Namespace {
             moveToTrash(inode, path.toString(), cause, timeMillis);
             return;
         }
+        reportRemoval(inode);
         removeChild(inode, timeMillis);
         discardInode(inode);
         reclaimInodes(INLINE_RECLAIM_COUNT);
@@ -379,7 +381,14 @@ public final class Namespace {
         }
     }
 
+    void reportRemoval(Inode root) {
+        listener.onTreeRemoved(root);
+    }
+
     void moveToTrash(Inode inode, String path, DeletionCause cause, long timeMillis) {
+        if (cause != DeletionCause.INCOMPLETE) {
+            reportRemoval(inode);
+        }
         if (inode.parentId() != Inode.NO_PARENT_ID) {
             removeChild(inode, timeMillis);
         }

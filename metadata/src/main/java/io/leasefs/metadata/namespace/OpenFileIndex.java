@@ -17,6 +17,10 @@ public final class OpenFileIndex implements StateListener {
         return openFileCount;
     }
 
+    boolean hasFileInRecovery() {
+        return fileIdsBySessionId.containsKey(Lease.NO_SESSION_ID);
+    }
+
     /** Returns the files of a session in id order; {@link Lease#NO_SESSION_ID} gives the files in recovery. */
     public long[] listFileIds(long sessionId) {
         LongSortedSet fileIds = fileIdsBySessionId.get(sessionId);

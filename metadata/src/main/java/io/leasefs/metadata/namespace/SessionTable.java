@@ -8,8 +8,10 @@ import io.leasefs.metadata.wire.SessionRecord;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.UnfencedChunk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -29,6 +31,9 @@ public final class SessionTable {
 
     /** Covers the responses to the concurrent edits of one recording. */
     private static final int EXEMPT_RESPONSE_BYTES = 2048;
+
+    /** Keeps a session's record within one block of an image. */
+    private static final int MAX_BYTES_WITH_UNFENCED_CHUNKS = 64 << 20;
 
     /** In id order, in which sessions are opened and stored. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
@@ -132,7 +137,8 @@ public final class SessionTable {
     }
 
     /** Returns the recorded response to {@code request}, or runs {@code edit} and records its response. */
-    MetadataResponse applyOnce(EditRequest request, Supplier<MetadataResponse> edit) throws LeaseFsException {
+    MetadataResponse applyOnce(EditRequest request, int logFormatVersion, Supplier<MetadataResponse> edit)
+            throws LeaseFsException {
         checkSession(request.getSessionId());
         long requestId = request.getRequestId();
         long lowestPendingId = request.getLowestPendingRequestId();
@@ -156,10 +162,27 @@ public final class SessionTable {
             response = edit.get();
             Session writableSession = getWritableSession(session);
             long previousBytes = writableSession.responseBytes;
-            writableSession.recordResponse(requestId, response, lowestPendingId);
+            writableSession.recordResponse(
+                    requestId, limitUnfencedChunks(session, response, logFormatVersion), lowestPendingId);
             getUsage(session.ownerTokenHash).responseBytes += writableSession.responseBytes - previousBytes;
         }
         return response;
+    }
+
+    /** Returns {@code response} as {@code session} can record it. */
+    private static MetadataResponse limitUnfencedChunks(
+            Session session, MetadataResponse response, int logFormatVersion) {
+        boolean isSupported = logFormatVersion >= LogFormat.VERSION_6;
+        if (response.getEditResult().getUnfencedChunksCount() == 0
+                || (isSupported
+                        && session.responseBytes + response.getSerializedSize() <= MAX_BYTES_WITH_UNFENCED_CHUNKS)) {
+            return response;
+        }
+        EditResult.Builder result = response.getEditResult().toBuilder().clearUnfencedChunks();
+        if (isSupported) {
+            result.addUnfencedChunks(UnfencedChunk.getDefaultInstance());
+        }
+        return response.toBuilder().setEditResult(result).build();
     }
 
     /**

@@ -18,6 +18,9 @@ public interface StateListener {
      */
     default void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {}
 
+    /** Reports that a file or tree, which is still whole, is about to be deleted, replaced or purged from the trash. */
+    default void onTreeRemoved(Inode root) {}
+
     /** Reports a registration ({@code before} is null), an update, or a removal ({@code after} is null). */
     default void onServerChanged(@Nullable ChunkServerRecord before, @Nullable ChunkServerRecord after) {}
 }

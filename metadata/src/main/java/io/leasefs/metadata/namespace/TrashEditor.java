@@ -24,7 +24,7 @@ public final class TrashEditor {
     public static final int MAX_PURGES_PER_EDIT = 512;
 
     /** A tree within this many steps is measured when it is deleted, and a larger one later by the leader. */
-    private static final int INLINE_STEP_COUNT = 1024;
+    static final int INLINE_STEP_COUNT = 1024;
 
     private final Namespace namespace;
     private final TrashIndex index;
@@ -130,6 +130,7 @@ public final class TrashEditor {
     }
 
     private void purgeEntry(TrashEntry entry) {
+        namespace.reportRemoval(namespace.getInode(entry.contentId()));
         namespace.removeTrashEntry(entry);
         namespace.discardInode(namespace.getInode(entry.contentId()));
     }

@@ -1,149 +1,118 @@
 package io.leasefs.metadata.recovery;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.log.Responses;
-import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
-import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.MetadataResponse;
-import java.util.ArrayList;
-import java.util.HashSet;
+import io.leasefs.protocol.wire.UnfencedChunk;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the response to an edit that has deleted or replaced an open file, until one member of each open chunk
  * is fenced. A flush needs no leader, so it would otherwise be acknowledged after the delete has returned.
  *
- * <p>The edit is committed, so the delay is bounded and never an error. Such edits in one log entry wait together.
+ * <p>The delay is bounded, because a pending edit holds its session's window of request ids. A response that still names
+ * an unfenced chunk is no success for the client.
  */
 public final class DelayedDeletes {
     private static final long MAX_DELAY_NANOS = 10_000_000_000L;
+    private static final long FENCE_RETRY_NANOS = 500_000_000L;
+
+    /** Such a fence ends the stream and writes nothing, and no recovery takes its result for one of its own. */
+    private static final long FENCE_VERSION = 0;
 
     private final LeaderScope scope;
-    private final Namespace namespace;
-    private final List<EntryFences> waitingEntries = new ArrayList<>();
-    private EntryFences lastEntry = new EntryFences(-1, 0);
+    private final Set<DelayedEdit> edits = new LinkedHashSet<>();
 
     public DelayedDeletes(LeaderScope scope) {
         this.scope = scope;
-        namespace = scope.state().getNamespace();
     }
 
-    /** Returns whether {@code request} can delete or replace a file. A close does so if it publishes its own. */
-    public static boolean mayDeleteFile(EditRequest request) {
-        return request.hasDelete()
-                || request.hasClose()
-                || request.getRename().getOverwrite()
-                || request.getCreate().getOverwrite();
-    }
-
-    /** Follows a committed change. {@code after} is null if the file is deleted permanently. */
-    public void onFileChanged(FileInode before, @Nullable FileInode after) {
-        if (before.isOpen() && (after == null || (after.isRecovering() && !namespace.isLive(after)))) {
-            getCurrentEntry().deletedFiles.add(before);
-        }
-    }
-
-    /** Passes on the response to {@code request}, which has succeeded in the last applied entry. */
-    public void answerEdit(EditRequest request, MetadataResponse response, Consumer<MetadataResponse> callback) {
-        EntryFences entry = getCurrentEntry();
-        if (request.getDelete().getPermanent()
-                && request.getDelete().getRecursive()
-                && namespace.hasUnreclaimedInodes()
-                && !entry.hasDetachedFiles) {
-            addDetachedFiles(entry);
-        }
-        entry.deletedFiles.forEach(file -> fenceChunks(file, entry.unfencedChunkIds));
-        entry.deletedFiles.clear();
-        if (entry.unfencedChunkIds.isEmpty()) {
-            callback.accept(response);
+    /** Passes on {@code response} without the {@code unfenced_chunks} that have been fenced. */
+    public void answerEdit(MetadataResponse response, Consumer<MetadataResponse> callback) {
+        if (scope.commands().isClosed()) {
+            callback.accept(Responses.NOT_LEADER);
             return;
         }
-        if (entry.answers.isEmpty()) {
-            waitingEntries.add(entry);
-        }
-        entry.answers.add(new Answer(response, callback));
+        var edit = new DelayedEdit(response, callback, scope.getNanos() + MAX_DELAY_NANOS);
+        edits.add(edit);
+        advanceEdit(edit);
     }
 
     /** Any answer suffices: a commit needs all three members, and one without the replica acknowledges nothing either. */
     public void onFenceResults(FenceResults results) {
-        for (EntryFences entry : waitingEntries) {
+        for (DelayedEdit edit : List.copyOf(edits)) {
             results.getResultsList()
-                    .forEach(result ->
-                            entry.unfencedChunkIds.remove(new ChunkId(result.getFileId(), result.getChunkIndex())));
+                    .forEach(result -> edit.chunks.remove(new ChunkId(result.getFileId(), result.getChunkIndex())));
+            advanceEdit(edit);
         }
-        sendDueAnswers();
     }
 
-    public void sendDueAnswers() {
-        for (EntryFences entry : List.copyOf(waitingEntries)) {
-            if (entry.unfencedChunkIds.isEmpty() || scope.getNanos() >= entry.deadlineNanos) {
-                waitingEntries.remove(entry);
-                entry.answers.forEach(answer -> answer.callback().accept(answer.response()));
-            }
-        }
+    public void runPeriodicWork() {
+        List.copyOf(edits).forEach(this::advanceEdit);
     }
 
     /** Sends the callers to the next leader, where their retries get the recorded result. */
     public void close() {
-        List<EntryFences> entries = List.copyOf(waitingEntries);
-        waitingEntries.clear();
-        entries.forEach(
-                entry -> entry.answers.forEach(answer -> answer.callback().accept(Responses.NOT_LEADER)));
+        List<DelayedEdit> closedEdits = List.copyOf(edits);
+        edits.clear();
+        closedEdits.forEach(edit -> edit.callback.accept(Responses.NOT_LEADER));
     }
 
-    private EntryFences getCurrentEntry() {
-        if (lastEntry.logIndex != scope.state().getAppliedIndex()) {
-            lastEntry = new EntryFences(scope.state().getAppliedIndex(), scope.getNanos() + MAX_DELAY_NANOS);
+    private void advanceEdit(DelayedEdit edit) {
+        if (scope.getNanos() >= edit.nextFenceNanos) {
+            edit.nextFenceNanos = scope.getNanos() + FENCE_RETRY_NANOS;
+            edit.chunks.values().removeIf(chunk -> isPipelineDestroyed(chunk.getChunk()));
+            edit.chunks.forEach((chunkId, chunk) -> fenceChunk(chunkId, chunk.getChunk()));
         }
-        return lastEntry;
+        if ((edit.chunks.isEmpty() || scope.getNanos() >= edit.deadlineNanos) && edits.remove(edit)) {
+            MetadataResponse.Builder response = edit.response.toBuilder();
+            response.getEditResultBuilder()
+                    .clearUnfencedChunks()
+                    .addAllUnfencedChunks(Iterables.limit(edit.chunks.values(), 1));
+            edit.callback.accept(response.build());
+        }
     }
 
-    /** The files of a large tree are removed by later entries. */
-    private void addDetachedFiles(EntryFences entry) {
-        entry.hasDetachedFiles = true;
-        for (long fileId : scope.state().getOpenFiles().listAllFileIds()) {
-            if (namespace.getInode(fileId) instanceof FileInode file && file.isOpen() && !namespace.isLive(file)) {
-                entry.deletedFiles.add(file);
+    /** A server that is declared dead may only be cut off from the leader, but one without a registration is gone. */
+    private boolean isPipelineDestroyed(AddChunk chunk) {
+        return chunk.getMemberStorageIdsCount() > 0
+                && chunk.getMemberStorageIdsList().stream()
+                        .allMatch(storageId -> scope.state().getChunkServers().findServer(storageId) == null);
+    }
+
+    private void fenceChunk(ChunkId chunkId, AddChunk chunk) {
+        for (long storageId : chunk.getMemberStorageIdsList()) {
+            ReportStream stream = scope.directory().findResponsiveStream(storageId);
+            if (stream != null) {
+                scope.commands().addFence(stream, chunkId, chunk.getPipelineId(), FENCE_VERSION);
             }
         }
     }
 
-    /** A fence at the writer's own epoch ends the stream and writes nothing, and one at a recovery's repeats its own. Silent members are not awaited. */
-    private void fenceChunks(FileInode file, Set<ChunkId> unfencedChunkIds) {
-        for (AddChunk chunk : file.getOpenChunks()) {
-            var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
-            for (long storageId : chunk.getMemberStorageIdsList()) {
-                ReportStream stream = scope.directory().findResponsiveStream(storageId);
-                if (stream != null && scope.commands().addFence(stream, chunkId, chunk.getPipelineId(), file.epoch())) {
-                    unfencedChunkIds.add(chunkId);
-                }
-            }
-        }
-    }
-
-    private record Answer(MetadataResponse response, Consumer<MetadataResponse> callback) {}
-
-    private static final class EntryFences {
-        final long logIndex;
+    private static final class DelayedEdit {
+        final MetadataResponse response;
+        final Consumer<MetadataResponse> callback;
         final long deadlineNanos;
-        /** The files whose fences are not sent yet. */
-        final List<FileInode> deletedFiles = new ArrayList<>();
+        final Map<ChunkId, UnfencedChunk> chunks = new LinkedHashMap<>();
+        long nextFenceNanos;
 
-        final Set<ChunkId> unfencedChunkIds = new HashSet<>();
-        final List<Answer> answers = new ArrayList<>();
-        boolean hasDetachedFiles;
-
-        EntryFences(long logIndex, long deadlineNanos) {
-            this.logIndex = logIndex;
+        DelayedEdit(MetadataResponse response, Consumer<MetadataResponse> callback, long deadlineNanos) {
+            this.response = response;
+            this.callback = callback;
             this.deadlineNanos = deadlineNanos;
+            for (UnfencedChunk chunk : response.getEditResult().getUnfencedChunksList()) {
+                chunks.put(new ChunkId(chunk.getFileId(), chunk.getChunk().getChunkIndex()), chunk);
+            }
         }
     }
 }

@@ -9,7 +9,6 @@ import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
-import io.leasefs.metadata.recovery.DelayedDeletes;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
@@ -198,9 +197,11 @@ final class RequestHandler {
         sessionMonitor.renewSession(request.getSessionId());
         editBatcher.proposeEdit(
                 Edit.newBuilder().setClientEdit(request).build(),
-                DelayedDeletes.mayDeleteFile(request)
-                        ? response -> answerAfterFences(request, response, callback)
-                        : callback);
+                response -> answerAfterFences(
+                        response,
+                        request.hasClose()
+                                ? result -> answerClose(request.getClose().getLease(), result, callback)
+                                : callback));
     }
 
     private MetadataResponse addSessionSettings(MetadataResponse response) {
@@ -223,20 +224,14 @@ final class RequestHandler {
                 () -> read.fillResponse(MetadataResponse.newBuilder()).build());
     }
 
-    private void answerAfterFences(
-            EditRequest request, MetadataResponse response, Consumer<MetadataResponse> callback) {
+    private void answerAfterFences(MetadataResponse response, Consumer<MetadataResponse> callback) {
         StorageLeader storageLeader = storage.findLeader();
-        if (storageLeader == null || response.hasFailure()) {
+        if (response.getEditResult().getUnfencedChunksCount() == 0) {
             callback.accept(response);
+        } else if (storageLeader == null) {
+            callback.accept(Responses.NOT_LEADER);
         } else {
-            storageLeader
-                    .getDelayedDeletes()
-                    .answerEdit(
-                            request,
-                            response,
-                            request.hasClose()
-                                    ? result -> answerClose(request.getClose().getLease(), result, callback)
-                                    : callback);
+            storageLeader.getDelayedDeletes().answerEdit(response, callback);
         }
     }
 

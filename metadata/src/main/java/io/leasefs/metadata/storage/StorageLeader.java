@@ -185,13 +185,12 @@ public final class StorageLeader implements ReportListener {
         copies.expireCopies();
         copies.updateWindow();
         recoveries.runPeriodicWork();
-        delayedDeletes.sendDueAnswers();
+        delayedDeletes.runPeriodicWork();
         repair.runPeriodicWork();
     }
 
     void onFileChanged(FileInode before, @Nullable FileInode after) {
         recoveries.onFileChanged(before.id(), after);
-        delayedDeletes.onFileChanged(before, after);
         if (after == null) {
             repair.onDeletedFileFound(before.id());
             return;

@@ -21,6 +21,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogFormatTest {
     private static final int IMAGE_VERSION_OFFSET = 8;
@@ -36,6 +38,9 @@ class LogFormatTest {
 
         state.applyEntry(3, createEntry(LogFormat.VERSION_5));
         assertThat(reloadState(state, 6).getLogFormatVersion()).isEqualTo(5);
+
+        state.applyEntry(4, createEntry(LogFormat.VERSION_6));
+        assertThat(reloadState(state, 7).getLogFormatVersion()).isEqualTo(6);
     }
 
     @Test
@@ -49,6 +54,21 @@ class LogFormatTest {
         assertThat(LogFormat.isSupported(edit.build(), LogFormat.VERSION_4)).isFalse();
         assertThat(LogFormat.convertToVersion(edit.build(), LogFormat.VERSION_4))
                 .isEqualTo(version4Edit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 0", "6, 2"})
+    void recordsUnfencedChunksFromVersion6(int version, int recordedCount) throws IOException {
+        var driver = new StateDriver(version);
+        driver.createFile("/directory/file", 2);
+        Edit.Builder delete = driver.createEdit(createDelete("/directory"));
+        assertThat(driver.applyEdit(delete).getEditResult().getUnfencedChunksList())
+                .hasSize(2);
+
+        driver.reloadState();
+
+        assertThat(driver.applyEdit(delete).getEditResult().getUnfencedChunksList())
+                .hasSize(recordedCount);
     }
 
     private static MetadataState reloadState(MetadataState state, int expectedImageVersion) throws IOException {

@@ -5,13 +5,14 @@ import static io.leasefs.simulator.scenario.Messages.matchEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.client.CreateOptions;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedLogMember;
@@ -97,17 +98,22 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         assertDeleteWaitsForFences(recording, heldFences, deletedPath, isPermanent);
     }
 
+    private void assertWaitForFences(Recording recording, MessageRule heldFences, CompletableFuture<?> edit) {
+        runForSeconds(1);
+
+        assertThat(edit).isNotDone();
+        heldFences.removeRule();
+        waitUntil(edit::isDone, 1);
+        assertThat(edit).isCompleted();
+        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+    }
+
     private void assertDeleteWaitsForFences(
             Recording recording, MessageRule heldFences, String deletedPath, boolean isPermanent) throws IOException {
         CompletableFuture<Void> delete = isPermanent
                 ? client.getAsyncClient().deletePathPermanently(deletedPath, true)
                 : client.getAsyncClient().deletePath(deletedPath, true);
-        runForSeconds(1);
-
-        assertThat(delete).isNotDone();
-        heldFences.removeRule();
-        waitUntil(delete::isDone, 1);
-        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+        assertWaitForFences(recording, heldFences, delete);
         if (!isPermanent) {
             cluster.waitForResult(client.getAsyncClient().restorePath(deletedPath, 0, deletedPath));
         }
@@ -124,14 +130,85 @@ class OpenFileNamespaceTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("the writer of a deleted file has flushes acknowledged while the leader cannot reach its pipeline")
-    void flushFailsOnceDeleteHasReturned() throws IOException {
+    void deleteDoesNotSucceedWhileWriterCanFlush() throws IOException {
         Recording recording = startRecording(1000);
-        network.holdMessages(Messages.FENCE);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
 
+        assertOutcomeUnknown(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        heldFences.removeRule();
+        assertWriterFailsAndFileStaysDeleted(recording);
+    }
+
+    @Test
+    void overwriteThatCannotFenceAbandonsItsLease() throws IOException {
+        startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+
+        assertOutcomeUnknown(client.getAsyncClient().createFile(PATH, CreateOptions.DEFAULT.withOverwrite(true)));
+
+        heldFences.removeRule();
+        waitUntil(() -> cluster.isFileClosed(PATH), 5);
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+    }
 
-        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+    private void assertOutcomeUnknown(CompletableFuture<?> edit) {
+        assertThatThrownBy(() -> cluster.waitForResult(edit))
+                .isInstanceOfSatisfying(
+                        LeaseFsException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN))
+                .hasMessageContaining("may still have flushes acknowledged");
+    }
+
+    @Test
+    void retryAtRestartedLeaderWaitsForFences() throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+        CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently(PATH, false);
+        runForSeconds(1);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        cluster.waitForLeader();
+
+        assertWaitForFences(recording, heldFences, delete);
+    }
+
+    @Test
+    void moveToTrashWaitsForFencesOfRecoveryThatHasJustStarted() throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+        cluster.waitForResult(client.getAsyncClient().startLeaseRecovery(PATH));
+
+        assertDeleteWaitsForFences(recording, heldFences, PATH, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PATH, "/feeds"})
+    void emptyingTheTrashWaitsForFences(String deletedPath) throws IOException {
+        Recording recording = startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+        var _ = client.getAsyncClient().deletePath(deletedPath, true);
+        runForSeconds(1);
+
+        assertWaitForFences(recording, heldFences, client.getAsyncClient().emptyTrash("/"));
+    }
+
+    @Test
+    void deleteOfLargeTreeDoesNotWaitForUnrelatedFileInTrash() throws IOException {
+        for (int index = 0; index < 100; index++) {
+            cluster.waitForResult(client.getAsyncClient().createDirectory("/tree/" + index, true));
+        }
+        startRecording(1000);
+        MessageRule heldFences = network.holdMessages(Messages.FENCE);
+        CompletableFuture<Void> waitingDelete = client.getAsyncClient().deletePath(PATH, false);
+
+        CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently("/tree", true);
+        runForSeconds(1);
+
+        assertThat(delete).isCompleted();
+        heldFences.removeRule();
+        cluster.waitForResult(waitingDelete);
+        cluster.waitForResult(client.getAsyncClient().restorePath(PATH, 0, PATH));
     }
 
     private void assertWriterFailsAndFileStaysDeleted(Recording recording) {
