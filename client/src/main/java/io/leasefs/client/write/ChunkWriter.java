@@ -309,7 +309,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         if (activeChunk != null && !window.isEmpty()) {
             cause = activeChunk + " did not acknowledge";
         } else if (lastProblem != null) {
-            code = lastProblem.getCode();
+            // From a chunk server, ALREADY_EXISTS concerns a replica, and callers would take it for the file.
+            code = lastProblem.getCode() == ErrorCode.ALREADY_EXISTS ? ErrorCode.TIMEOUT : lastProblem.getCode();
             cause = "the last error was: " + lastProblem.getMessage();
         }
         return LeaseFsException.create(

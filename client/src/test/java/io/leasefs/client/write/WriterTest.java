@@ -6,9 +6,13 @@ import io.leasefs.client.ChunkLocation;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -262,6 +266,22 @@ class WriterTest extends SimulatedClientFixture {
         assertFailure(writer.flush(), ErrorCode.CHECKSUM_MISMATCH);
         cluster.waitUntil(() -> cluster.isFileClosed(PATH));
         assertContent(PATH, 1000);
+    }
+
+    @Test
+    void timeoutAfterRefusedChunksDoesNotSayThatTheFileExists() throws IOException {
+        AsyncWriter writer = cluster.waitForResult(writerClient.getAsyncClient().createFile(PATH));
+        Failure refusal = LeaseFsException.createFailure(ErrorCode.ALREADY_EXISTS, "the server already has a replica");
+        cluster.getNetwork()
+                .rewriteMessages(delivery -> List.of(
+                        delivery.message() instanceof PipelineResponse response && response.hasCreated()
+                                ? new MessageRewriter.Delivery(
+                                        response.toBuilder().setFailure(refusal).build(), delivery.payload())
+                                : delivery));
+
+        writeNext(writer, 1000);
+
+        assertFailure(writer.flush(), ErrorCode.TIMEOUT);
     }
 
     @Test
