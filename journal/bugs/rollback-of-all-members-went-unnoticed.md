@@ -13,5 +13,9 @@ The heartbeat names the writer's epoch. Without that, a late heartbeat about a f
 
 **Limit.** That flush point is only in memory, and is one heartbeat old. A durable record of each flush outside its three replicas would put the leader on the flush path.
 
+**No complete fix exists.** A flush involves the writer and three servers, and must succeed without a leader. If the writer dies and all three disks are rolled back, every
+surviving byte is as in a history in which that flush never started, and there the recovery must close the file without an alert. Logging the heartbeats' flush points would carry them
+through a restart of all metadata servers, at one edit per open file and period, and would still miss the last period. That was not built: the three replicas are lost, which no promise covers.
+
 **Test.** `RecoveryDurabilityTest.waitsForOperatorIfAllMembersAreRolledBackBelowAReportedFlush` and `lateHeartbeatOfAnEarlierWriterDelaysNoRecovery`. The expected failure
 `reportsRollbackOfAllMembersAfterRestartOfAllMetadataServers` shows the limit.

@@ -1,0 +1,12 @@
+# A group that has shrunk to one server does not restart with its old configuration (open)
+
+Found by the black-box runs. The server exits with a message that names the remedy: list only that server in `metadata.addresses`.
+
+**Why it cannot start.** Take two histories. In the first, the group A, B, C shrinks to A, and all stop. In the second, A's directory is copied at that point, the group grows to A, B, C
+again and acknowledges edits, A's directory is replaced by the copy, and B and C are cut off from A. A has the same directory, the same configuration and no answer from a peer in both.
+If it leads in the first, it leads beside B and C in the second, although only one of three disks was lost. The changed configuration is the only input that is outside the directory.
+
+**Considered.** A marker that the shrink writes is in the copy too. Probing the configured peers helps only while the removed servers still run. Refusing the shrink until the server
+has restarted with the new list only moves the same step, and adds a restart.
+
+**Test.** `MembershipTest.soleMemberRestartsWithItsOldConfiguration` is expected to fail.
