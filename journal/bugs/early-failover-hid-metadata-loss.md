@@ -18,5 +18,4 @@ commands wait for one more edit. For the replicas of a deleted file in a reissue
 **Limit.** A chunk server that knew nothing of the lost edits ended the check; see
 [stale-server-ended-loss-check.md](stale-server-ended-loss-check.md).
 
-**Tests.** `MetadataLossTest.keepsReplicaWithReissuedIdAcrossFailoverAndAcceptedLoss`, `intactLogEndsItsCheckBeforeChunkServerGetsPosition`, and
-for the limit `detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer`.
+**Tests.** `MetadataLossTest.keepsReplicaWithReissuedIdAcrossFailoverAndAcceptedLoss` and `intactLogEndsItsCheckBeforeChunkServerGetsPosition`.

@@ -7,7 +7,7 @@ replicas of the lost files were deleted. Without a failover, `accept-metadata-lo
 **Cause.** The first contact of any chunk server prevented or removed the one `LossCheck`, so later leaders had no start to compare the
 other servers with, and raising the generation recorded no reissued range.
 
-**Fix.** At a term's first edit, the leader logs a check for each registered server that is neither dead nor connected. The check stays until
+**Fix.** At a term's first edit, the leader logs a check for each registered server that is not connected. The check stays until
 that server connects without evidence or loses its registration. Until then that server alone gets no command and no chunk, so the check
 cannot cause a false alert. The reissued range begins at the oldest check.
 
@@ -15,8 +15,6 @@ cannot cause a false alert. The reissued range begins at the oldest check.
 later. A server that is declared dead keeps its check, so a later accepted loss keeps the ids since its absence as reissued. For the replicas of those
 files, see [reissued-ids-leaked-replicas.md](reissued-ids-leaked-replicas.md).
 
-**Limit.** A server that the old log has not registered, or has as dead, has no check of its own. The bug remains if only such servers saw
-the lost edits. Closing that needs a logged record before the first command to any server.
+Dead and unregistered servers are in [unregistered-server-hid-metadata-loss.md](unregistered-server-hid-metadata-loss.md).
 
-**Tests.** `MetadataLossTest.keepsReplicaOfRegisteredServerThatConnectsAfterUninvolvedOne`, `intactLogEndsCheckOfAbsentServerBeforeItGetsPosition`,
-and for the limit `detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer`.
+**Tests.** `MetadataLossTest.keepsReplicaOfRegisteredServerThatConnectsAfterUninvolvedOne` and `intactLogEndsCheckOfAbsentServerBeforeItGetsPosition`.

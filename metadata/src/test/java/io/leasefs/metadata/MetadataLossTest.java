@@ -43,7 +43,6 @@ import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedProcess;
@@ -451,11 +450,7 @@ class MetadataLossTest {
         seenPosition = LogPosition.getDefaultInstance();
         hasReplica = false;
         sealedDigest = 0;
-        commitEdit(Edit.newBuilder()
-                .setRegisterServer(ChunkServerRecord.newBuilder()
-                        .setStorageId(2)
-                        .setName("chunk2")
-                        .setAddress("chunk:7000")));
+        registerSecondServer();
         startNextTerm();
         if (connectsBeforeEdits) {
             connectChunkServer(0);
@@ -471,11 +466,63 @@ class MetadataLossTest {
     }
 
     @Test
-    @ExpectedFailure("a chunk server that the old log has not registered has no check of its own")
     void detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer() {
         hideLossByServerWithoutReplicas(true);
 
+        assertLossIsDetectedAndReplicaKept();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void detectsLossThatOnlyDeadOrRemovedServerShows(boolean isRemoved) {
+        registerSecondServer();
+        commitEdit(
+                isRemoved
+                        ? Edit.newBuilder().setRemoveStorageId(2)
+                        : Edit.newBuilder().setDeclareDeadStorageId(2));
+        startNextTerm();
+
+        hideLossByServerWithoutReplicas(true);
+
+        assertLossIsDetectedAndReplicaKept();
+    }
+
+    @Test
+    void removedServerReturnsWithReplicaOfEarlierFileWithoutAlert() {
+        registerSecondServer();
+        createDirectories(20, true);
+        commitEdit(Edit.newBuilder().setRemoveStorageId(2));
+        seenPosition = LogPosition.getDefaultInstance();
+        hasReplica = false;
+        sealedDigest = 0;
+        connectChunkServer(0);
+        startNextTerm();
+        hasReplica = true;
+        sealedDigest = LOST_CHUNK.computeDigest();
+        storageId = 2;
+
+        connectChunkServer(LOST_CHUNK.fileId());
+
+        assertThat(storage.findServiceRefusal()).isNull();
+    }
+
+    private void assertLossIsDetectedAndReplicaKept() {
         assertThat(getStatus().getAlertsList()).extracting(Alert::getKind).contains("metadata_loss");
+        startNextTerm();
+        acceptMetadataLoss();
+        declareOtherServersDead();
+        assertThat(storage.findServiceRefusal()).isNull();
+        assertThat(getStatus().getStorage().getIsViewComplete()).isTrue();
+        assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        assertThat(listDeletes()).isEmpty();
+    }
+
+    private void registerSecondServer() {
+        commitEdit(Edit.newBuilder()
+                .setRegisterServer(ChunkServerRecord.newBuilder()
+                        .setStorageId(2)
+                        .setName("chunk2")
+                        .setAddress("chunk:7000")));
     }
 
     /** The lost replica's server first connects after another server has ended the check, and after a failover. */

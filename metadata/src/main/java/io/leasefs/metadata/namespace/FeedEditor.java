@@ -235,6 +235,9 @@ final class FeedEditor implements StateListener {
         // The root token has no entry.
         TokenEntry token = isVersion5() ? tokens.findToken(sessions.getOwnerTokenHash(sessionId)) : null;
         for (long fileId : getFeed(name).getOpenFileIdsList()) {
+            if (namespace.findFile(fileId) == null) {
+                continue;
+            }
             if (token == null || token.coversAllPaths() || isCovered(token, fileId)) {
                 fileEditor.revokeLease(fileId);
             } else if (!getFeed(name).getDeletesEmptyFiles()) {
@@ -268,6 +271,11 @@ final class FeedEditor implements StateListener {
         List.copyOf(feeds.getFeeds())
                 .forEach(feed ->
                         feeds.putFeed(recordOwnerChange(feed.toBuilder()).build()));
+    }
+
+    /** Log version 5 could put a file into two feeds, of which one then kept it as open forever. */
+    void removeStaleFileIds() {
+        feeds.removeStaleFileIds(fileId -> namespace.findInode(fileId) instanceof FileInode file && file.isOpen());
     }
 
     private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
@@ -326,12 +334,14 @@ final class FeedEditor implements StateListener {
                 && file.lease() != null
                 && file.lease().sessionId() == sessionId;
         if (feed != null && (feed.getName().equals(name) || isWriter)) {
+            // A reopened file ends at its next close, and must stay in this feed until then.
+            boolean hasEnded = feed.getLastFileId() == fileId
+                    && !(namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+                            && feed.getOpenFileIdsList().contains(fileId));
             FeedRecord.Builder changedFeed = feed.toBuilder()
                     .setInterruptedFileId(fileId)
-                    .setHasEndedAbnormally(feed.getHasEndedAbnormally() || feed.getLastFileId() == fileId);
-            putFeeds(
-                    changedFeed,
-                    file == null || feed.getLastFileId() != fileId ? null : separateIfAbnormal(changedFeed, file));
+                    .setHasEndedAbnormally(feed.getHasEndedAbnormally() || hasEnded);
+            putFeeds(changedFeed, file == null || !hasEnded ? null : separateIfAbnormal(changedFeed, file));
         }
     }
 
@@ -374,8 +384,7 @@ final class FeedEditor implements StateListener {
     }
 
     private boolean hasWriter(FeedRecord feed) {
-        return feed.getOpenFileIdsList().stream()
-                .anyMatch(fileId -> !requireNonNull(namespace.findFile(fileId)).isRecovering());
+        return feed.getOpenFileIdsList().stream().anyMatch(sources::hasWriter);
     }
 
     private FeedRecord getFeed(String name) {

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.namespace;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.metadata.wire.FeedRecordOrBuilder;
 import java.util.regex.Pattern;
@@ -73,10 +71,14 @@ final class FeedSources {
                 && NUMBER.matcher(path.substring(wildcardIndex, endIndex)).matches();
         return feed.getHasSeveralSources()
                 || feed.getOpenFileIdsList().stream()
-                        .anyMatch(fileId -> (isNumbered && !feed.getIsSeries())
-                                || (fileId < file.id()
-                                        && !requireNonNull(namespace.findFile(fileId))
-                                                .isRecovering()));
+                        .anyMatch(fileId ->
+                                (isNumbered && !feed.getIsSeries()) || (fileId < file.id() && hasWriter(fileId)));
+    }
+
+    /** Before log version 6, the open files of a feed can include a deleted one. */
+    boolean hasWriter(long openFileId) {
+        FileInode file = namespace.findFile(openFileId);
+        return file != null && !file.isRecovering();
     }
 
     /** Returns the path of {@code file} if that can name another feed. */

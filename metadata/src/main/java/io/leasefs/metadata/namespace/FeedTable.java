@@ -1,6 +1,7 @@
 package io.leasefs.metadata.namespace;
 
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The logged feeds, by name and by file. It is bounded: it forgets ended feeds after a time, and when it is full. */
@@ -92,6 +94,32 @@ public final class FeedTable {
             feed.getOpenFileIdsList().forEach(fileId -> namesByFileId.remove((long) fileId));
             namesByFileId.remove(feed.getLastFileId());
             endedFeeds.remove(feed);
+        }
+    }
+
+    /** Leaves each file in one feed, preferably as an open file, and only open files among those. */
+    void removeStaleFileIds(LongPredicate isOpen) {
+        List<FeedRecord> feeds = List.copyOf(feedsByName.values());
+        feeds.forEach(feed -> removeFeed(feed.getName()));
+        for (FeedRecord feed : feeds) {
+            List<Long> openFileIds = feed.getOpenFileIdsList().stream()
+                    .filter(fileId -> isOpen.test(fileId) && findFeed(fileId) == null)
+                    .toList();
+            putFeed(feed.toBuilder()
+                    .clearOpenFileIds()
+                    .addAllOpenFileIds(openFileIds)
+                    .clearLastFileId()
+                    .build());
+        }
+        for (FeedRecord feed : feeds) {
+            FeedRecord owner = findFeed(feed.getLastFileId());
+            FeedRecord.Builder changedFeed = requireNonNull(findFeed(feed.getName())).toBuilder();
+            if (owner == null || owner.getName().equals(feed.getName())) {
+                changedFeed.setLastFileId(feed.getLastFileId());
+            } else {
+                changedFeed.clearHasEndedAbnormally().clearIsSeries();
+            }
+            putFeed(changedFeed.build());
         }
     }
 

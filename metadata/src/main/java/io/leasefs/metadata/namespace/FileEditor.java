@@ -70,7 +70,7 @@ public final class FileEditor {
                 "",
                 timeMillis,
                 namespace.getExpiryClockMillis(),
-                getGrantEpoch(0, timeMillis),
+                getGrantEpoch(0, timeMillis, 0),
                 0,
                 0,
                 SealedExtents.EMPTY,
@@ -86,7 +86,7 @@ public final class FileEditor {
         return createGrant(file);
     }
 
-    LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis) throws LeaseFsException {
+    LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis, int epochStep) throws LeaseFsException {
         FileInode file = namespace.resolveFile(path);
         if (namespace.getLogFormatVersion() >= LogFormat.VERSION_5) {
             // A caller that gets LEASE_HELD may fence the writer, which is in vain under a hold.
@@ -96,20 +96,20 @@ public final class FileEditor {
             throw LeaseFsException.create(
                     LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");
         }
-        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null), timeMillis);
+        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null), timeMillis, epochStep);
     }
 
-    LeaseGrant grantLease(FileInode closedFile, Lease lease, long timeMillis) throws LeaseFsException {
+    LeaseGrant grantLease(FileInode closedFile, Lease lease, long timeMillis, int epochStep) throws LeaseFsException {
         namespace.getHolds().checkNotHeld(closedFile);
-        FileInode file =
-                closedFile.withLease(getGrantEpoch(closedFile.epoch(), timeMillis), closedFile.chunkCount(), lease);
+        FileInode file = closedFile.withLease(
+                getGrantEpoch(closedFile.epoch(), timeMillis, epochStep), closedFile.chunkCount(), lease);
         namespace.putFile(file);
         return createGrant(file);
     }
 
-    private long getGrantEpoch(long previousEpoch, long timeMillis) {
+    private long getGrantEpoch(long previousEpoch, long timeMillis, int epochStep) {
         return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
-                ? idAllocator.getEpochAfter(previousEpoch, timeMillis)
+                ? idAllocator.getEpochAfter(previousEpoch, timeMillis, epochStep)
                 : idAllocator.getEpochAfter(previousEpoch);
     }
 

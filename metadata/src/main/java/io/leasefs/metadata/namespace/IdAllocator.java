@@ -114,11 +114,17 @@ public final class IdAllocator {
 
     /**
      * Returns an epoch that is at least {@code timeMillis} in seconds. Until a loss of edits is detected, the log can issue
-     * the lost file ids and chunk indexes again in the same generation. The time then keeps their versions apart.
+     * the lost file ids and chunk indexes again in the same generation. The time then keeps their versions apart,
+     * or {@code epochStep} if {@code epoch} has reached the time.
      */
-    long getEpochAfter(long epoch, long timeMillis) {
+    long getEpochAfter(long epoch, long timeMillis, int epochStep) {
         long seconds = Math.clamp(timeMillis / 1000, 0, MAX_EPOCH_SECONDS);
-        return Math.max(epoch + 1, ((long) generation << ChunkVersions.GENERATION_SHIFT) + seconds);
+        long firstEpoch = (long) generation << ChunkVersions.GENERATION_SHIFT;
+        if (epoch < firstEpoch + seconds) {
+            return firstEpoch + seconds;
+        }
+        return Math.max(
+                epoch + 1, Math.min(epoch + 1 + Integer.toUnsignedLong(epochStep), firstEpoch + MAX_EPOCH_SECONDS));
     }
 
     /** Returns false, without a change, unless {@code newGeneration} is higher and within the limit. */

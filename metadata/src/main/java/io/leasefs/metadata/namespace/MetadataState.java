@@ -53,6 +53,7 @@ public final class MetadataState {
     private final RetentionGuard retentionGuard;
     private final ChunkServerTable chunkServers;
     private final UnfencedChunkCollector unfencedChunks;
+    private final UnregisteredServerTable unregisteredServers;
     private long appliedIndex;
     private Maintenance maintenance;
     private List<HoldRecord> holdsToLoad;
@@ -74,6 +75,8 @@ public final class MetadataState {
         retentionGuard = new RetentionGuard(namespace);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
+        unregisteredServers = new UnregisteredServerTable(idAllocator, header.getUnregisteredServerChecksList());
+        listeners.add(unregisteredServers);
         header.getTokensList().forEach(tokens::loadToken);
         header.getFeedsList().forEach(feeds::putFeed);
         feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
@@ -139,6 +142,7 @@ public final class MetadataState {
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
+                .addAllUnregisteredServerChecks(unregisteredServers.encodeChecks())
                 .addAllTokens(tokens.listTokens(""))
                 .addAllFeeds(feeds.getFeeds())
                 .setSigningSalt(tokens.getSigningSalt())
@@ -242,7 +246,14 @@ public final class MetadataState {
                 return fileId >= check.getStartInodeId();
             }
         }
-        return false;
+        return fileId >= getUnregisteredInodeIdLimit(storageId);
+    }
+
+    /** Returns the lowest file id that this log cannot have placed on an unregistered server, or {@link Long#MAX_VALUE}. */
+    public long getUnregisteredInodeIdLimit(long storageId) {
+        return chunkServers.findServer(storageId) == null
+                ? unregisteredServers.getInodeIdLimit(storageId)
+                : Long.MAX_VALUE;
     }
 
     /**
@@ -261,6 +272,10 @@ public final class MetadataState {
                     .formatted(index, version, LogFormat.VERSION_3, LogFormat.CURRENT_VERSION));
         }
         boolean startsVersion5 = getLogFormatVersion() < LogFormat.VERSION_5 && version >= LogFormat.VERSION_5;
+        if (getLogFormatVersion() < LogFormat.VERSION_6 && version >= LogFormat.VERSION_6) {
+            feedEditor.removeStaleFileIds();
+            unregisteredServers.resetLimits();
+        }
         namespace.raiseLogFormatVersion(version);
         if (startsVersion5 && idAllocator.getGeneration() > 0) {
             feedEditor.confirmOwners();
@@ -345,7 +360,7 @@ public final class MetadataState {
         String publicationPath = findPublicationPath(edit.getClientEdit());
         MetadataResponse response;
         try {
-            response = applyClientEdit(edit.getClientEdit(), timeMillis);
+            response = applyClientEdit(edit.getClientEdit(), timeMillis, edit.getEpochStep());
         } catch (LeaseFsException error) {
             response = createResponse(error);
         }
@@ -368,7 +383,8 @@ public final class MetadataState {
                 : lease.publication().getPath();
     }
 
-    private MetadataResponse applyClientEdit(EditRequest request, long timeMillis) throws LeaseFsException {
+    private MetadataResponse applyClientEdit(EditRequest request, long timeMillis, int epochStep)
+            throws LeaseFsException {
         long sessionId = request.getSessionId();
         if (getLogFormatVersion() >= LogFormat.VERSION_4
                 && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
@@ -381,8 +397,8 @@ public final class MetadataState {
             }
             case APPEND_PATH -> {
                 return createResponse(EditResult.newBuilder()
-                        .setLease(
-                                fileEditor.appendFile(sessionId, FilePath.parse(request.getAppendPath()), timeMillis)));
+                        .setLease(fileEditor.appendFile(
+                                sessionId, FilePath.parse(request.getAppendPath()), timeMillis, epochStep)));
             }
             case RECOVER_PATH -> {
                 return createResponse(EditResult.newBuilder()
@@ -398,7 +414,8 @@ public final class MetadataState {
             }
             case RESUME_UPLOAD -> {
                 return createResponse(EditResult.newBuilder()
-                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload(), timeMillis)));
+                        .setLease(uploadEditor.resumeUpload(
+                                sessionId, request.getResumeUpload(), timeMillis, epochStep)));
             }
             case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
             case MAKE_DIRECTORY ->
@@ -488,6 +505,9 @@ public final class MetadataState {
             firstReissuedId = Math.min(firstReissuedId, check.getStartInodeId());
         }
         idAllocator.addReissuedInodeIds(firstReissuedId, inodeIdLimit);
+        if (getLogFormatVersion() >= LogFormat.VERSION_6) {
+            unregisteredServers.resetLimits();
+        }
         maintenance = createMaintenanceAfterLoss().build();
         for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {
             fileEditor.restartRecovery(fileId, timeMillis);

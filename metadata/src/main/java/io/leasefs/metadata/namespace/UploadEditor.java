@@ -69,7 +69,8 @@ final class UploadEditor {
         return status.build();
     }
 
-    LeaseGrant resumeUpload(long sessionId, ResumeUpload request, long timeMillis) throws LeaseFsException {
+    LeaseGrant resumeUpload(long sessionId, ResumeUpload request, long timeMillis, int epochStep)
+            throws LeaseFsException {
         FileInode file = getOwnUpload(sessionId, request.getUpload());
         String path = request.getUpload().getPath();
         if (getState(file) != State.SUSPENDED || file.flushPoint() != request.getOffset()) {
@@ -92,7 +93,8 @@ final class UploadEditor {
                     .setKeepIncomplete(true)
                     .build();
         }
-        return fileEditor.grantLease(file, new Lease(sessionId, ImmutableList.of(), publication), timeMillis);
+        return fileEditor.grantLease(
+                file, new Lease(sessionId, ImmutableList.of(), publication), timeMillis, epochStep);
     }
 
     void declareLength(long sessionId, DeclareUploadLength request) throws LeaseFsException {

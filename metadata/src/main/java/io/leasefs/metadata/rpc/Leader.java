@@ -1,6 +1,7 @@
 package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.LeaseClock;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.ExpiryClock;
@@ -36,6 +37,7 @@ public final class Leader implements LeaderContext {
     private final ReadBatcher readBatcher;
     private final LeaseClock leaseClock;
     private final SessionMonitor sessionMonitor;
+    private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
@@ -56,6 +58,7 @@ public final class Leader implements LeaderContext {
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
+        epochSteps = new EpochSteps(state, loop.getRandom());
         // An eviction frees no space while replicas cannot be deleted, so each round would see the same shortage.
         lifecycle = new LifecycleManager(
                 this,
@@ -64,8 +67,8 @@ public final class Leader implements LeaderContext {
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
-        requestHandler =
-                new RequestHandler(settings, state, storage, editBatcher, readBatcher, sessionMonitor, lifecycle);
+        requestHandler = new RequestHandler(
+                settings, state, storage, editBatcher, readBatcher, sessionMonitor, epochSteps, lifecycle);
     }
 
     public void start() {
@@ -121,6 +124,7 @@ public final class Leader implements LeaderContext {
     public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
         // A session must get its deadline here: its proposal may have been reported as failed and still commit.
         for (MetadataResponse response : responses) {
+            epochSteps.recordResponse(response);
             if (response.hasSession()) {
                 sessionMonitor.renewSession(response.getSession().getSessionId());
             }

@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
@@ -42,6 +43,7 @@ final class RequestHandler {
     private final EditBatcher editBatcher;
     private final ReadBatcher readBatcher;
     private final SessionMonitor sessionMonitor;
+    private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
     private final NamespaceReader reader;
 
@@ -52,7 +54,9 @@ final class RequestHandler {
             EditBatcher editBatcher,
             ReadBatcher readBatcher,
             SessionMonitor sessionMonitor,
+            EpochSteps epochSteps,
             LifecycleManager lifecycle) {
+        this.epochSteps = epochSteps;
         this.settings = settings;
         this.state = state;
         this.storage = storage;
@@ -196,7 +200,10 @@ final class RequestHandler {
         }
         sessionMonitor.renewSession(request.getSessionId());
         editBatcher.proposeEdit(
-                Edit.newBuilder().setClientEdit(request).build(),
+                Edit.newBuilder()
+                        .setClientEdit(request)
+                        .setEpochStep(epochSteps.chooseStep(request))
+                        .build(),
                 response -> answerAfterFences(
                         response,
                         request.hasClose()

@@ -12,6 +12,7 @@ import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.wire.LogPosition;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ServerHello;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -24,7 +25,7 @@ import java.util.function.ObjIntConsumer;
  * the start of the check. That is the start of this term, unless the state has a {@link LossCheck}. A leader logs one if it
  * applies edits before any chunk server has connected, and removes it before a chunk server gets a command or a chunk.
  * A stale or new server shows no loss, so each registered server that is absent has a check of its own in
- * {@link ServerLossCheckTracker}, which takes precedence.
+ * {@link ServerLossCheckTracker}, which takes precedence. For a server without a registration, the state bounds the file ids.
  */
 final class LostEditDetector {
     private final LeaderScope scope;
@@ -33,6 +34,11 @@ final class LostEditDetector {
     private final ServerLossCheckTracker serverChecks;
     private final LongSet contactedStorageIds = new LongOpenHashSet();
     private boolean isEditInFlight;
+
+    /** The lowest limit that a file id on an unregistered server has reached. */
+    private long exceededInodeIdLimit = Long.MAX_VALUE;
+
+    private boolean hasEvidenceOfRegisteredServer;
 
     /** @param evidenceListener gets a description, and the generation that the evidence shows */
     LostEditDetector(LeaderScope scope, ObjIntConsumer<String> evidenceListener) {
@@ -103,7 +109,8 @@ final class LostEditDetector {
                 .setIndex(serverCheck.getStartIndex())
                 .build();
         LogPosition position = stream.getSeenPosition();
-        if (LogOrders.POSITION_ORDER.compare(position, startPosition) > 0) {
+        boolean isPositionAhead = LogOrders.POSITION_ORDER.compare(position, startPosition) > 0;
+        if (isPositionAhead) {
             evidenceListener.accept(
                     "chunk server %s has seen log index %d of generation %d, and this log was last checked at index %d"
                             .formatted(
@@ -113,8 +120,38 @@ final class LostEditDetector {
                                     startPosition.getIndex()),
                     position.getGeneration());
         }
-        if (hello.getMaxFileId() >= serverCheck.getStartInodeId()) {
+        boolean isFileIdAhead = hello.getMaxFileId() >= serverCheck.getStartInodeId();
+        if (isFileIdAhead) {
             reportFile(stream, hello.getMaxFileId());
+        }
+        hasEvidenceOfRegisteredServer |= (isPositionAhead || isFileIdAhead)
+                && scope.state().getChunkServers().findServer(stream.getStorageId()) != null;
+        long inodeIdLimit = scope.state().getUnregisteredInodeIdLimit(stream.getStorageId());
+        if (hello.getMaxFileId() >= inodeIdLimit) {
+            exceededInodeIdLimit = Math.min(exceededInodeIdLimit, inodeIdLimit);
+            evidenceListener.accept(
+                    "chunk server %s holds file id %d, although this log has not registered it since that id was issued"
+                            .formatted(hello.getName(), hello.getMaxFileId()),
+                    IdAllocator.getIdGeneration(hello.getMaxFileId()));
+        }
+    }
+
+    /**
+     * Unlike a registered server, an unregistered one has no check from before the first reissued id. So if only those show
+     * the loss, all ids from their limit on count as reissued. Runs after evidence.
+     */
+    void tryExtendCheck() {
+        Maintenance maintenance = scope.state().getMaintenance();
+        long startInodeId =
+                maintenance.hasLossCheck() ? maintenance.getLossCheck().getStartInodeId() : Long.MAX_VALUE;
+        if (exceededInodeIdLimit < startInodeId
+                && !hasEvidenceOfRegisteredServer
+                && !maintenance.getNeedsGeneration()) {
+            proposeCheck(
+                    check.toBuilder()
+                            .setStartInodeId(Math.min(exceededInodeIdLimit, check.getStartInodeId()))
+                            .build(),
+                    () -> {});
         }
     }
 
@@ -130,10 +167,11 @@ final class LostEditDetector {
         for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
             if (file == null) {
                 reportFile(replica.stream(), chunkId.fileId());
-            } else if (replica.getVersion() > file.epoch()
-                    && IdAllocator.getEpochGeneration(replica.getVersion()) == generation) {
+            } else if (IdAllocator.getEpochGeneration(replica.getVersion()) == generation
+                    && (replica.getVersion() > file.epoch()
+                            || isSealedByOtherLease(replica, file, chunkId.chunkIndex()))) {
                 evidenceListener.accept(
-                        "chunk server %s has seen lease epoch %d of file %d, and this log has epoch %d"
+                        "chunk server %s has a replica from lease epoch %d of file %d that this log lacks, whose last epoch is %d"
                                 .formatted(
                                         replica.stream().getServer().getHello().getName(),
                                         replica.getVersion(),
@@ -142,6 +180,15 @@ final class LostEditDetector {
                         generation);
             }
         }
+    }
+
+    /** Only a leader seals a replica, and one log gives a chunk index to one lease. */
+    private static boolean isSealedByOtherLease(TrackedReplica replica, FileInode file, int chunkIndex) {
+        return replica.getState() == ReplicaState.SEALED
+                && chunkIndex < file.extents().getCount()
+                && !file.extents().isEmpty(chunkIndex)
+                && IdAllocator.areOfDifferentLeases(
+                        replica.getVersion(), file.extents().getVersion(chunkIndex));
     }
 
     private void reportFile(ReportStream stream, long fileId) {

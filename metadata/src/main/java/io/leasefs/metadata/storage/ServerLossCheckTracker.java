@@ -43,7 +43,7 @@ final class ServerLossCheckTracker {
         }
         areAbsentServersAdded = true;
         for (ChunkServerRecord server : scope.state().getChunkServers().getServers()) {
-            if (!server.getIsDead() && !contactedStorageIds.contains(server.getStorageId())) {
+            if (!contactedStorageIds.contains(server.getStorageId())) {
                 checksByStorageId.computeIfAbsent(
                         server.getStorageId(),
                         storageId ->

@@ -160,6 +160,7 @@ public final class StorageLeader implements ReportListener {
     public void runPeriodicWork() {
         if (lossGuard.findRefusal() != null) {
             lossGuard.confirmLoss();
+            lostEdits.tryExtendCheck();
             restoreMonitor.tryRaiseGeneration();
             restoreMonitor.tryRecordLoss();
             return;

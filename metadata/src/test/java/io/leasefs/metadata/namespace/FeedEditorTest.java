@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClaimFeed;
@@ -21,10 +22,12 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveredFile;
 import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.SetHold;
+import io.leasefs.protocol.wire.UploadId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedEditorTest {
     private static final String NAME = "/gate/%H";
+    private static final String CAMERAS_NAME = "/lot/camera-*.ts";
     private static final long PRIMARY_ID = 1;
     private static final long STANDBY_ID = 2;
 
@@ -244,6 +248,133 @@ class FeedEditorTest {
 
         assertThat(driver.getFile("/gate/11").isRecovering()).isTrue();
         assertThat(driver.getFile("/gate-evidence").isRecovering()).isFalse();
+    }
+
+    @Test
+    void interruptionOfReopenedFileLeavesItInOneFeed() throws IOException {
+        interruptReopenedFileAndDeleteIt();
+
+        assertFeedsAreConsistent();
+        assertThat(claimCameras().hasFailure()).isFalse();
+    }
+
+    @Test
+    void version5ToleratesIdOfDeletedFileAndVersion6RemovesIt() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_5);
+        interruptReopenedFileAndDeleteIt();
+        assertThat(claimCameras().getEditResult().getFeed().getOpenFileIdsList())
+                .hasSize(1);
+        driver.reloadState();
+
+        driver.setFormatVersion(LogFormat.VERSION_6);
+
+        assertThat(claimCameras().getEditResult().getFeed().getOpenFileIdsList())
+                .isEmpty();
+        assertFeedsAreConsistent();
+    }
+
+    private void interruptReopenedFileAndDeleteIt() throws IOException {
+        FileLease first = joinFile(CAMERAS_NAME, "/lot/camera-1.ts");
+        driver.closeFile(first, 0);
+        FileLease lease = driver.applyRequest(EditRequest.newBuilder().setAppendPath("/lot/camera-1.ts"))
+                .getEditResult()
+                .getLease()
+                .getLease();
+        applyFeedEdit(FeedEdit.newBuilder().setName(CAMERAS_NAME).setJoinFileId(lease.getFileId()));
+        applyFeedEdit(FeedEdit.newBuilder().setName(CAMERAS_NAME).setInterruptedFileId(lease.getFileId()));
+        driver.closeFile(lease, 0);
+        assertThat(listStoppedFeeds()).hasSize(1);
+        driver.applyRequest(EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath("/lot/camera-1.ts").setPermanent(true)));
+    }
+
+    private MetadataResponse claimCameras() throws IOException {
+        return applyFeedEdit(FeedEdit.newBuilder()
+                .setName(CAMERAS_NAME)
+                .setClaim(ClaimFeed.newBuilder().setMode(Mode.START).setRecorderId(PRIMARY_ID)));
+    }
+
+    @Test
+    void randomEditsKeepEachFileInOneFeed() throws IOException {
+        var random = new Random(1);
+        for (int step = 0; step < 200_000; step++) {
+            if (step % 200 == 0) {
+                driver = new StateDriver();
+            }
+            applyRandomEdit(random);
+            assertFeedsAreConsistent();
+        }
+    }
+
+    private void applyRandomEdit(Random random) throws IOException {
+        String path = "/lot/camera-%d.ts".formatted(random.nextInt(4));
+        String otherPath = "/lot/camera-%d.ts".formatted(random.nextInt(4));
+        String name =
+                List.of(CAMERAS_NAME, CAMERAS_NAME, "/lot/*.ts", otherPath).get(random.nextInt(4));
+        FileLease.Builder lease = FileLease.newBuilder();
+        if (driver.getState().getNamespace().findPath(FilePath.parse(path)) instanceof FileInode file) {
+            lease.setFileId(file.id()).setEpoch(file.epoch());
+        }
+        UploadId.Builder upload = UploadId.newBuilder().setPath(path).setFileId(lease.getFileId());
+        EditRequest.Builder request = EditRequest.newBuilder();
+        switch (random.nextInt(18)) {
+            case 0, 1 ->
+                request.getCreateBuilder()
+                        .setPath(path)
+                        .setCreateParents(true)
+                        .setOverwrite(random.nextInt(4) == 0)
+                        .setResumable(random.nextBoolean());
+            case 2 ->
+                request.getCreateBuilder()
+                        .setPath(path)
+                        .getFeedOwnerBuilder()
+                        .setName(name)
+                        .setRecorderId(PRIMARY_ID);
+            case 3 -> request.setAppendPath(path);
+            case 4, 5, 6 -> request.getFeedBuilder().setName(name).setJoinFileId(lease.getFileId());
+            case 7 -> request.getFeedBuilder().setName(name).setInterruptedFileId(lease.getFileId());
+            case 8 -> request.getFeedBuilder().setName(name).setDismiss(true);
+            case 9 ->
+                request.getFeedBuilder()
+                        .setName(name)
+                        .getClaimBuilder()
+                        .setMode(Mode.TAKE_OVER)
+                        .setRecorderId(PRIMARY_ID);
+            case 10, 11 -> request.getCloseBuilder().setLease(lease);
+            case 12 -> request.setAbandon(lease);
+            case 13 -> request.getResumeUploadBuilder().setUpload(upload);
+            case 14 -> request.getRenameBuilder().setSourcePath(path).setTargetPath(otherPath);
+            case 15 -> {
+                if (random.nextBoolean()) {
+                    request.getDeleteBuilder().setPath(path).setPermanent(random.nextBoolean());
+                } else {
+                    request.getRestoreBuilder().setPath(path).setTargetPath(otherPath);
+                }
+            }
+            default -> {
+                driver.applyEdit(Edit.newBuilder()
+                        .setFinishRecovery(FinishRecovery.newBuilder()
+                                .setFileId(lease.getFileId())
+                                .setEpoch(lease.getEpoch())));
+                return;
+            }
+        }
+        driver.applyRequest(request);
+    }
+
+    private void assertFeedsAreConsistent() {
+        FeedTable feeds = driver.getState().getFeeds();
+        for (FeedRecord feed : feeds.getFeeds()) {
+            for (long fileId : feed.getOpenFileIdsList()) {
+                assertThat(driver.getState().getNamespace().findFile(fileId))
+                        .isNotNull()
+                        .matches(FileInode::isOpen);
+                assertThat(feeds.findFeed(fileId)).isSameAs(feed);
+            }
+            if (feed.getLastFileId() != 0) {
+                assertThat(feeds.findFeed(feed.getLastFileId())).isSameAs(feed);
+            }
+        }
     }
 
     private List<String> listStoppedFeeds() {

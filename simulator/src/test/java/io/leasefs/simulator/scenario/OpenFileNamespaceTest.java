@@ -150,6 +150,7 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         heldFences.removeRule();
         waitUntil(() -> cluster.isFileClosed(PATH), 5);
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+        cluster.waitForResult(client.getAsyncClient().restorePath(PATH, 0, PATH));
     }
 
     private void assertOutcomeUnknown(CompletableFuture<?> edit) {

@@ -159,7 +159,6 @@ class ReissuedIdTest {
     }
 
     @Test
-    @ExpectedFailure("after more than one append per second, a lost append and a new one get the same epoch")
     void keepsLostAppendApartIfEpochIsAheadOfTheClock() throws IOException {
         SimulatedClient client = cluster.createClient();
         client.createFile(PATH).closeFile();
@@ -167,13 +166,56 @@ class ReissuedIdTest {
             client.appendFile(PATH).closeFile();
         }
         ByteString oldImage = stopNewHoldersAndTakeImage();
-        writeBytes(client.appendFile(PATH), true);
+        byte[] lostBytes = writeBytes(client.appendFile(PATH), true);
         long lostVersion = cluster.getFile(PATH).extents().getUniformVersion();
         startFromImage(oldImage, 0);
 
-        writeBytes(cluster.createClient().appendFile(PATH), true);
+        byte[] expectedBytes = writeBytes(cluster.createClient().appendFile(PATH), true);
 
-        assertThat(cluster.getFile(PATH).extents().getUniformVersion()).isNotEqualTo(lostVersion);
+        assertThat(cluster.getFile(PATH).extents().getUniformVersion()).isGreaterThan(lostVersion + 1);
+        newHolders.forEach(SimulatedNode::crashProcess);
+        SimulatedClient reader = startLostHoldersAndAcceptLoss();
+        assertThatThrownBy(() -> reader.readFile(PATH)).isInstanceOf(LeaseFsException.class);
+        newHolders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(reader.readFile(PATH)).isEqualTo(expectedBytes);
+        assertThat(lostHolders)
+                .allMatch(server ->
+                        ScenarioFixture.findStoredBytes(server, lostBytes).isPresent());
+    }
+
+    @Test
+    void onlyFirstGrantOfTermTakesAStep() throws IOException {
+        SimulatedClient client = cluster.createClient();
+        client.createFile(PATH).closeFile();
+        for (int index = 0; index < 100; index++) {
+            client.appendFile(PATH).closeFile();
+        }
+        cluster.crashLeader();
+        client.appendFile(PATH).closeFile();
+        long epoch = cluster.getFile(PATH).epoch();
+
+        client.appendFile(PATH).closeFile();
+
+        assertThat(cluster.getFile(PATH).epoch()).isEqualTo(epoch + 1);
+    }
+
+    @Test
+    @ExpectedFailure("a clock that is set back to the second of a lost grant issues that grant's epoch again")
+    void keepsLostFileApartIfClockIsSetBackToItsSecond() throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        writeBytes(cluster.createClient().createFile(PATH), true);
+        long lostEpoch = cluster.getFile(PATH).epoch();
+        startFromImage(oldImage, 0);
+        SimulatedClient client = cluster.createClient();
+        client.createFile("/clock").closeFile();
+        Duration shift =
+                Duration.ofMillis(lostEpoch * 1000 - cluster.getFile("/clock").modificationTimeMillis());
+        cluster.getMetadataServers().forEach(server -> server.getHost().shiftWallClock(shift));
+
+        writeBytes(client.createFile(PATH), true);
+
+        assertThat(cluster.getFile(PATH).epoch()).isNotEqualTo(lostEpoch);
     }
 
     private ByteString stopNewHoldersAndTakeImage() throws IOException {
