@@ -36,9 +36,11 @@ public final class RetentionGuard {
             checkMove(source, rename.getSourcePath(), rename.getTargetPath(), rename.getOverwrite());
         } else if (request.hasRestore()) {
             RestoreEntry restore = request.getRestore();
-            TrashEntry entry = namespace
-                    .getTrash()
-                    .findEntryOfPath(FilePath.parse(restore.getPath()).toString(), restore.getEntryId());
+            String path = FilePath.parse(restore.getPath()).toString();
+            // Log version 5 could check another entry than it restored.
+            TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+                    ? namespace.getTrash().findCompleteEntryOfPath(path, restore.getEntryId())
+                    : namespace.getTrash().findEntryOfPath(path, restore.getEntryId());
             if (entry != null) {
                 var source = new PathState(
                         namespace.getInode(entry.contentId()),

@@ -63,8 +63,8 @@ public final class TrashEditor {
 
     void restoreEntry(RestoreEntry request, long timeMillis) throws LeaseFsException {
         FilePath path = FilePath.parse(request.getPath());
-        TrashEntry entry = request.getEntryId() == 0 && namespace.getLogFormatVersion() >= LogFormat.VERSION_5
-                ? index.findCompleteEntryOfPath(path.toString())
+        TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+                ? index.findCompleteEntryOfPath(path.toString(), request.getEntryId())
                 : index.findEntryOfPath(path.toString(), request.getEntryId());
         if (entry == null) {
             throw LeaseFsException.create(

@@ -143,9 +143,12 @@ public final class TrashIndex {
         return last != null && last.getKey().path().equals(path) ? last.getValue() : null;
     }
 
-    /** Returns the most recent entry of {@code path} that is not the part of an upload, or else its most recent one. */
+    /** Like {@link #findEntryOfPath}, but without an id it prefers an entry that is not the part of an upload. */
     @Nullable
-    TrashEntry findCompleteEntryOfPath(String path) {
+    TrashEntry findCompleteEntryOfPath(String path, long entryId) {
+        if (entryId != 0) {
+            return findEntryOfPath(path, entryId);
+        }
         return Iterables.find(
                 entriesByPath
                         .subMap(new PathKey(path, Long.MIN_VALUE), true, new PathKey(path, Long.MAX_VALUE), true)

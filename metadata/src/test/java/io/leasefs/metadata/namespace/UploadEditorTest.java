@@ -14,10 +14,13 @@ import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Precondition;
 import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.protocol.wire.ResumeUpload;
+import io.leasefs.protocol.wire.RetentionPolicy;
+import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.UploadId;
 import io.leasefs.protocol.wire.UploadStatus.State;
 import java.io.IOException;
@@ -126,6 +129,34 @@ class UploadEditorTest {
                 .setRestore(RestoreEntry.newBuilder().setPath(PATH).setTargetPath(PATH)));
 
         assertThat(driver.getFile(PATH).id()).isEqualTo(complete.getFileId());
+    }
+
+    @Test
+    void retentionGuardChecksTheEntryThatARestoreByPathTakes() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_5);
+        FileLease interrupted =
+                createFile(CreateFile.newBuilder().setPublishOnClose(true).setKeepIncomplete(true));
+        driver.applyRequest(EditRequest.newBuilder()
+                .setMakeDirectory(
+                        MakeDirectory.newBuilder().setPath(PATH + "/child").setCreateParents(true)));
+        driver.applyRequest(EditRequest.newBuilder()
+                .setSetRetention(SetRetention.newBuilder()
+                        .setPath(PATH)
+                        .setPolicy(RetentionPolicy.newBuilder().setPeriodMillis(60_000))));
+        driver.applyRequest(EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath(PATH).setRecursive(true)));
+        driver.applyRequest(EditRequest.newBuilder().setAbandon(interrupted));
+        EditRequest restore = EditRequest.newBuilder()
+                .setRestore(RestoreEntry.newBuilder().setPath(PATH).setTargetPath("/other"))
+                .build();
+
+        // Version 5 must replay as it was applied.
+        driver.getState().getRetentionGuard().checkEdit(restore);
+        driver.setFormatVersion(LogFormat.VERSION_6);
+        driver.openSession();
+
+        assertThatThrownBy(() -> driver.getState().getRetentionGuard().checkEdit(restore))
+                .hasMessageContaining("retention policy");
     }
 
     @Test
