@@ -235,8 +235,9 @@ final class PipelineTest {
         fixture.scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(fixture.head.getReports().activeLeases)
-                .hasSizeGreaterThan(1)
-                .containsOnly(LeaseId.newBuilder()
+                .anyMatch(LeaseId::getIsIdle)
+                .filteredOn(lease -> !lease.getIsIdle())
+                .containsExactly(LeaseId.newBuilder()
                         .setFileId(FILE_ID)
                         .setEpoch(VERSION)
                         .build());

@@ -31,6 +31,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -665,6 +666,6 @@ class MetadataLossTest {
         }
 
         @Override
-        public void renewLease(long fileId, long epoch) {}
+        public void renewLease(LeaseId lease) {}
     }
 }

@@ -157,22 +157,23 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         } else {
             target.getStored().appendPackets(packets.retainedDuplicate(), this);
         }
-        recordActivity();
+        recordActivity(false);
     }
 
     /** A heartbeat shows that an idle writer runs, although it may not have found a new leader yet. */
     void recordActivityOfConnection() {
         if (session.hasReceivedInPeriod()) {
-            recordActivity();
+            recordActivity(true);
         }
     }
 
-    private void recordActivity() {
+    private void recordActivity(boolean isIdle) {
         if (activityPeriod != service.activityPeriod && isHead()) {
             activityPeriod = service.activityPeriod;
             service.activeLeases.add(LeaseId.newBuilder()
                     .setFileId(create.getFileId())
                     .setEpoch(create.getVersion())
+                    .setIsIdle(isIdle)
                     .build());
         }
     }

@@ -40,6 +40,9 @@ public final class SessionMonitor {
     /** The sessions of earlier terms that have not been renewed in this one. */
     private final LongOpenHashSet absentSessionIds = new LongOpenHashSet();
 
+    /** The sessions of earlier terms that have sent no request in this one, whether or not a chunk server has renewed them. */
+    private final LongOpenHashSet searchingSessionIds;
+
     private long expiryStartNanos;
 
     public SessionMonitor(SessionTable sessions, LeaseClock clock, EditBatcher editBatcher, Duration leaseTimeout) {
@@ -49,6 +52,17 @@ public final class SessionMonitor {
         this.timeoutNanos = leaseTimeout.toNanos();
         renewAllSessions();
         deadlinesByTimeout.values().forEach(deadlines -> absentSessionIds.addAll(deadlines.keySet()));
+        searchingSessionIds = absentSessionIds.clone();
+    }
+
+    /** Renews a session whose own client has reached this leader. */
+    public void recordRequest(long sessionId) {
+        searchingSessionIds.remove(sessionId);
+        renewSession(sessionId);
+    }
+
+    public boolean isSearchingForLeader(long sessionId) {
+        return searchingSessionIds.contains(sessionId);
     }
 
     /** Starts a full period for a session, if it is open. */

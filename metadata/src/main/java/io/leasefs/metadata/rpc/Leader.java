@@ -20,6 +20,7 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
@@ -154,9 +155,13 @@ public final class Leader implements LeaderContext {
     }
 
     @Override
-    public void renewLease(long fileId, long epoch) {
-        FileInode file = state.getNamespace().findFile(fileId);
-        if (file != null && file.epoch() == epoch && file.lease() != null) {
+    public void renewLease(LeaseId lease) {
+        FileInode file = state.getNamespace().findFile(lease.getFileId());
+        if (file != null
+                && file.epoch() == lease.getEpoch()
+                && file.lease() != null
+                && (!lease.getIsIdle()
+                        || sessionMonitor.isSearchingForLeader(file.lease().sessionId()))) {
             sessionMonitor.renewSession(file.lease().sessionId());
         }
     }

@@ -149,7 +149,7 @@ final class RequestHandler {
     }
 
     private void renewSession(long sessionId, Caller caller) {
-        sessionMonitor.renewSession(sessionId);
+        sessionMonitor.recordRequest(sessionId);
         if (sessionMonitor.canConfirmRenewal(sessionId)) {
             caller.callback().accept(Responses.SUCCESS);
             return;
@@ -198,7 +198,7 @@ final class RequestHandler {
             callback.accept(validation);
             return;
         }
-        sessionMonitor.renewSession(request.getSessionId());
+        sessionMonitor.recordRequest(request.getSessionId());
         editBatcher.proposeEdit(
                 Edit.newBuilder()
                         .setClientEdit(request)

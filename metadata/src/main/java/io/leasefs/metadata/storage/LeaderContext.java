@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.function.Consumer;
 
@@ -21,5 +22,5 @@ public interface LeaderContext {
     void awaitReadBarrier(Consumer<Boolean> callback);
 
     /** Renews the session that holds this lease, if the epoch is the file's current one. */
-    void renewLease(long fileId, long epoch);
+    void renewLease(LeaseId lease);
 }

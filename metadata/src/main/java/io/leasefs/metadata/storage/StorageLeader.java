@@ -300,7 +300,7 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onLeaseActive(LeaseId lease) {
-        context.renewLease(lease.getFileId(), lease.getEpoch());
+        context.renewLease(lease);
     }
 
     @Override
