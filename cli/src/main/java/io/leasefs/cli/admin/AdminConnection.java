@@ -37,11 +37,11 @@ final class AdminConnection implements AutoCloseable {
 
     /** Asks the configured servers and all members that they name. Silent servers outside the group are left out. */
     GroupStatus fetchGroupStatus() throws LeaseFsException {
-        return fetchGroupStatus(false);
+        return fetchGroupStatus(MetadataProbe.STATUS_TIMEOUT, false);
     }
 
-    private GroupStatus fetchGroupStatus(boolean mayBeRestricted) throws LeaseFsException {
-        GroupStatus group = probe.fetchGroupStatus(List.copyOf(addresses));
+    private GroupStatus fetchGroupStatus(Duration memberTimeout, boolean mayBeRestricted) throws LeaseFsException {
+        GroupStatus group = probe.fetchGroupStatus(List.copyOf(addresses), memberTimeout);
         if (mayBeRestricted && group.getStatuses().stream().anyMatch(ClusterStatus::getIsRestricted)) {
             return group;
         }
@@ -50,7 +50,7 @@ final class AdminConnection implements AutoCloseable {
                 .flatMap(status -> status.getServer().getMemberAddressesList().stream())
                 .toList();
         if (addresses.addAll(namedMembers)) {
-            return fetchGroupStatus(mayBeRestricted);
+            return fetchGroupStatus(memberTimeout, mayBeRestricted);
         }
         return group.findLeaderStatus()
                 .map(leader -> new GroupStatus(Maps.filterKeys(
@@ -61,12 +61,12 @@ final class AdminConnection implements AutoCloseable {
     }
 
     ClusterStatus waitForLeader() throws IOException {
-        return MetadataProbe.waitForLeader(this::fetchGroupStatus, MetadataProbe.ELECTION_TIMEOUT);
+        return MetadataProbe.waitForLeader(timeout -> fetchGroupStatus(timeout, false), MetadataProbe.ELECTION_TIMEOUT);
     }
 
     /** Needs no permission, so that the leader itself refuses a command, and records that in its audit log. */
     String waitForLeaderAddress() throws IOException {
-        return MetadataProbe.waitForLeader(() -> fetchGroupStatus(true), MetadataProbe.ELECTION_TIMEOUT)
+        return MetadataProbe.waitForLeader(timeout -> fetchGroupStatus(timeout, true), MetadataProbe.ELECTION_TIMEOUT)
                 .getServer()
                 .getAddress();
     }

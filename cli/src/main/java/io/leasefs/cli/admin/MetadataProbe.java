@@ -19,6 +19,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,9 +36,11 @@ public final class MetadataProbe implements AutoCloseable {
     private static final MetadataRequest STATUS_REQUEST = MetadataRequest.newBuilder()
             .setGetStatus(Empty.getDefaultInstance())
             .build();
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
-    /** How long the other servers may take to answer once a majority has. */
+    /** A member that takes longer to answer counts as unreachable. */
+    static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+    /** How long the other servers may take to answer once a majority has, if the caller does not need their answers. */
     private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(300);
 
     private final EventLoopPool loopPool = new EventLoopPool("probe", 1);
@@ -51,14 +54,24 @@ public final class MetadataProbe implements AutoCloseable {
 
     /** Asks all of {@code addresses} for their status at once. A paused minority delays the result only briefly. */
     public GroupStatus fetchGroupStatus(List<String> addresses) {
+        return fetchGroupStatus(addresses, MINORITY_TIMEOUT);
+    }
+
+    /** Once a majority has answered, waits up to {@code memberTimeout} for the other members that those answers name. */
+    GroupStatus fetchGroupStatus(List<String> addresses, Duration memberTimeout) {
         var futures = new LinkedHashMap<String, CompletableFuture<MetadataResponse>>();
         addresses.forEach(address -> futures.put(address, sendRequest(address, STATUS_REQUEST, STATUS_TIMEOUT)));
         Runnable shortenTimeouts = () -> {
-            long answerCount = futures.values().stream()
+            List<MetadataServerStatus> servers = futures.values().stream()
                     .filter(future -> future.isDone() && future.join().hasClusterStatus())
-                    .count();
-            if (answerCount > addresses.size() / 2) {
-                futures.forEach((address, future) -> setTimeout(future, address, MINORITY_TIMEOUT));
+                    .map(future -> future.join().getClusterStatus().getServer())
+                    .toList();
+            if (servers.size() > addresses.size() / 2) {
+                futures.forEach((address, future) -> {
+                    boolean isMember = servers.stream()
+                            .anyMatch(server -> server.getMemberAddressesList().contains(address));
+                    setTimeout(future, address, isMember ? memberTimeout : MINORITY_TIMEOUT);
+                });
             }
         };
         futures.values().forEach(future -> future.thenRun(shortenTimeouts));
@@ -69,13 +82,16 @@ public final class MetadataProbe implements AutoCloseable {
 
     /** Returns the leader's status, after waiting up to {@code timeout} for an election. */
     public ClusterStatus waitForLeader(List<String> addresses, Duration timeout) throws IOException {
-        return waitForLeader(() -> fetchGroupStatus(addresses), timeout);
+        return waitForLeader(memberTimeout -> fetchGroupStatus(addresses, memberTimeout), timeout);
     }
 
     static ClusterStatus waitForLeader(StatusSource source, Duration timeout) throws IOException {
         var deadline = new Deadline(timeout);
+        long startNanos = System.nanoTime();
         while (true) {
-            GroupStatus group = source.fetchGroupStatus();
+            // The silent member may be a paused leader or a distant one, so each poll waits longer for it.
+            Duration memberTimeout = MINORITY_TIMEOUT.plusNanos((System.nanoTime() - startNanos) / 2);
+            GroupStatus group = source.fetchGroupStatus(memberTimeout);
             Optional<ClusterStatus> status = group.findLeaderStatus();
             if (status.isPresent()) {
                 return status.get();
@@ -115,7 +131,7 @@ public final class MetadataProbe implements AutoCloseable {
     }
 
     interface StatusSource {
-        GroupStatus fetchGroupStatus() throws LeaseFsException;
+        GroupStatus fetchGroupStatus(Duration memberTimeout) throws LeaseFsException;
     }
 
     private record ResponseListener(CompletableFuture<MetadataResponse> future)
