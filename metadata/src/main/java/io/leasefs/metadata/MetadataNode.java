@@ -21,6 +21,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.NodeStatus;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
@@ -139,8 +140,8 @@ public final class MetadataNode implements AutoCloseable {
         overviewCollector.startListening();
         nodeRegistry = server.getNodeRegistry();
         var gatewayFile = new GatewayFile(config.dataDirectory().resolve("gateways"), workerPool);
-        List<String> gatewayNames = gatewayFile.readNames();
-        loop.execute(() -> server.getNodeRegistry().restoreGateways(gatewayNames, gatewayFile::startWrite));
+        List<NodeStatus> gateways = gatewayFile.readGateways();
+        loop.execute(() -> server.getNodeRegistry().restoreGateways(gateways, gatewayFile::startWrite));
         nodeRegistry.startListening(network, listener.credentials().deriveHeartbeatSecret(), editLog::getMembership);
         // Bound first, so that clients are redirected and status is answered while a large image loads.
         network.bindControlPlane(listener.listenAddress(), List.of(editLog.createService()));

@@ -19,10 +19,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -294,10 +296,15 @@ public final class Diagnosis {
                                 "Run `leasefs credentials renew DIRECTORY`, copy the new files, and restart the nodes one at a time."));
     }
 
+    /** Omits a gateway whose stop is newer than all that a member has heard of it. */
     private List<NodeStatus> listNodes() {
+        Map<String, Long> stopTimesByName = streamStatuses()
+                .flatMap(status -> status.getStoppedGatewaysList().stream())
+                .collect(Collectors.toMap(NodeStatus::getName, NodeStatus::getUpdateTimeMillis, Math::max));
         var nodesByName = new TreeMap<String, NodeStatus>();
         streamStatuses()
                 .flatMap(status -> status.getNodesList().stream())
+                .filter(node -> node.getUpdateTimeMillis() >= stopTimesByName.getOrDefault(node.getName(), 0L))
                 .forEach(node -> nodesByName.merge(
                         node.getName(),
                         node,

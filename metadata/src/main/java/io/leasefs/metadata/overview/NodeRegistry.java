@@ -15,15 +15,18 @@ import io.leasefs.protocol.wire.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The gateways that have sent this server a heartbeat, and the other nodes whose certificates expire soon. It is not
- * logged: every member gets the heartbeats, and stores the gateways' names. Confined to the loop.
+ * logged: every member gets the heartbeats, and stores the running and the stopped gateways. Confined to the loop.
  */
 public final class NodeRegistry {
     public static final Protocol<NodeHeartbeat, Membership> PROTOCOL = new Protocol<>(
@@ -36,13 +39,15 @@ public final class NodeRegistry {
     private static final Duration GATEWAY_LIFETIME = Duration.ofDays(7);
     private static final Duration CERTIFICATE_LIFETIME = Duration.ofMinutes(30);
     private static final int MAX_NODE_COUNT = 10_000;
+    private static final int MAX_STOPPED_GATEWAY_COUNT = 1000;
     private static final int MAX_NAME_LENGTH = 300;
 
-    private record Entry(NodeStatus node, long nanoTime) {}
+    private record Entry(NodeStatus node, long nanoTime, boolean isRestored) {}
 
     private final Map<String, Entry> entriesByName = new TreeMap<>();
+    private final SequencedMap<String, NodeStatus> stoppedGatewaysByName = new LinkedHashMap<>();
     private final EventLoop loop;
-    private Consumer<List<String>> gatewayListener = _ -> {};
+    private Consumer<List<NodeStatus>> gatewayListener = _ -> {};
     private volatile MetadataServerStatus localFields = MetadataServerStatus.getDefaultInstance();
 
     public NodeRegistry(EventLoop loop) {
@@ -54,19 +59,22 @@ public final class NodeRegistry {
         network.listen(PROTOCOL, () -> loop, connection -> new Responder(connection, expectedSecret, membership));
     }
 
-    /** Expects heartbeats from the gateways with {@code names}, and passes each later change of the names to {@code listener}. */
-    public void restoreGateways(List<String> names, Consumer<List<String>> listener) {
-        for (String name : names) {
-            NodeStatus node =
-                    NodeStatus.newBuilder().setName(name).setIsGateway(true).build();
-            entriesByName.putIfAbsent(name, new Entry(node, loop.getNanoTime()));
+    /** Expects heartbeats from the running ones of {@code gateways}, and passes each later change to {@code listener}. */
+    public void restoreGateways(List<NodeStatus> gateways, Consumer<List<NodeStatus>> listener) {
+        for (NodeStatus gateway : gateways) {
+            if (gateway.getIsStopped()) {
+                stoppedGatewaysByName.put(gateway.getName(), gateway);
+            } else {
+                entriesByName.putIfAbsent(gateway.getName(), new Entry(gateway, loop.getNanoTime(), true));
+            }
         }
         gatewayListener = listener;
     }
 
     public void forgetNode(String name) {
-        if (entriesByName.remove(name) != null) {
-            reportGateways();
+        Entry entry = entriesByName.remove(name);
+        if (entry != null && entry.node.getIsGateway()) {
+            recordStoppedGateway(name);
         }
     }
 
@@ -83,30 +91,57 @@ public final class NodeRegistry {
         for (Entry entry : entriesByName.values()) {
             status.addNodes(entry.node.toBuilder().setSilentMillis(getAge(entry).toMillis()));
         }
+        status.addAllStoppedGateways(stoppedGatewaysByName.values());
     }
 
     private void recordHeartbeat(NodeHeartbeat heartbeat) {
-        NodeStatus node = heartbeat.getNode();
+        NodeStatus node = heartbeat.getNode().toBuilder()
+                .setUpdateTimeMillis(loop.getWallClockMillis())
+                .clearIsStopped()
+                .build();
+        if (node.getName().length() > MAX_NAME_LENGTH) {
+            return;
+        }
         boolean isExpiring = node.hasCertificateExpiryMillis()
                 && node.getCertificateExpiryMillis() - loop.getWallClockMillis()
                         < CERTIFICATE_WARNING_PERIOD.toMillis();
-        boolean wasKnown = entriesByName.remove(node.getName()) != null;
-        if (!heartbeat.getIsStopping()
-                && (node.getIsGateway() || isExpiring)
-                && entriesByName.size() < MAX_NODE_COUNT
-                && node.getName().length() <= MAX_NAME_LENGTH) {
-            entriesByName.put(node.getName(), new Entry(node, loop.getNanoTime()));
-        }
-        if (node.getIsGateway() && wasKnown != entriesByName.containsKey(node.getName())) {
-            reportGateways();
+        Entry previous = entriesByName.remove(node.getName());
+        if (heartbeat.getIsStopping()) {
+            if (node.getIsGateway()) {
+                recordStoppedGateway(node.getName());
+            }
+        } else if ((node.getIsGateway() || isExpiring) && entriesByName.size() < MAX_NODE_COUNT) {
+            entriesByName.put(node.getName(), new Entry(node, loop.getNanoTime(), false));
+            // After a gap, another member may have seen the gateway stop, so the stored time must be a later one.
+            if (node.getIsGateway()
+                    && (previous == null
+                            || previous.isRestored
+                            || getAge(previous).compareTo(GATEWAY_INTERVAL.multipliedBy(2)) > 0)) {
+                stoppedGatewaysByName.remove(node.getName());
+                reportGateways();
+            }
         }
     }
 
+    private void recordStoppedGateway(String name) {
+        stoppedGatewaysByName.putLast(
+                name,
+                NodeStatus.newBuilder()
+                        .setName(name)
+                        .setIsGateway(true)
+                        .setIsStopped(true)
+                        .setUpdateTimeMillis(loop.getWallClockMillis())
+                        .build());
+        if (stoppedGatewaysByName.size() > MAX_STOPPED_GATEWAY_COUNT) {
+            stoppedGatewaysByName.pollFirstEntry();
+        }
+        reportGateways();
+    }
+
     private void reportGateways() {
-        gatewayListener.accept(entriesByName.values().stream()
-                .map(Entry::node)
-                .filter(NodeStatus::getIsGateway)
-                .map(NodeStatus::getName)
+        gatewayListener.accept(Stream.concat(
+                        entriesByName.values().stream().map(Entry::node).filter(NodeStatus::getIsGateway),
+                        stoppedGatewaysByName.values().stream())
                 .toList());
     }
 

@@ -7,9 +7,11 @@ import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.Conditions;
+import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.CommandRunner;
 import io.leasefs.verification.acceptance.RunningCommand;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -90,15 +92,44 @@ final class OutagePageTest {
         browser.saveScreenshot("lost-majority");
 
         LocalNode gateway = nodes.getGateways().getFirst();
+        Path gatewayFile = leader.getDataDirectory().resolve("gateways");
+        String earlierContent = Files.readString(gatewayFile);
         nodes.startNodes(List.of(gateway));
         browser.waitForText("#gateways .summary", "1 live");
         Conditions.waitUntil(
-                "the gateway's name is stored",
-                () -> Files.readString(leader.getDataDirectory().resolve("gateways"))
-                        .contains(gateway.getAddress()));
+                "the gateway's return is stored",
+                () -> !Files.readString(gatewayFile).equals(earlierContent));
+        assertThat(gatewayFile).content().contains(gateway.getAddress());
         LocalCluster.killNodes(List.of(gateway, leader));
         nodes.startNodes(nodes.getMetadataServers());
         waitForAlert("gateway_down", "critical", gateway.getAddress());
+    }
+
+    @Test
+    void gatewayThatStoppedWhileAMemberWasDownIsNotListed() throws Exception {
+        nodes.start();
+        LocalNode gateway = nodes.getGateways().getFirst();
+        LocalNode absentServer = nodes.getMetadataServers().getFirst();
+        waitForStoredGateway(absentServer, "running");
+        absentServer.kill();
+        gateway.stop();
+        for (LocalNode server : nodes.getMetadataServers().subList(1, 3)) {
+            waitForStoredGateway(server, "stopped");
+        }
+
+        LocalCluster.killNodes(nodes.getMetadataServers());
+        nodes.startNodes(nodes.getMetadataServers());
+
+        commands.runCommand("admin", "wait-until-safe", "--metadata").assertSuccess();
+        CommandResult status = commands.runCommand("admin", "status").assertSuccess();
+        assertThat(status.getText()).doesNotContain("metadata_server_unreachable", gateway.getAddress());
+    }
+
+    private static void waitForStoredGateway(LocalNode server, String state) throws Exception {
+        Path file = server.getDataDirectory().resolve("gateways");
+        Conditions.waitUntil(
+                "a %s gateway is stored".formatted(state),
+                () -> Files.exists(file) && Files.readString(file).startsWith(state));
     }
 
     @Test
