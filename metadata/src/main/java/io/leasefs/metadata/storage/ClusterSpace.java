@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The raw space of the chunk servers in service. A silent server counts with its last report. One without a working disk
- * does not count, because no deletion gives it space.
+ * does not count, because no deletion gives it space. Nor does one in maintenance, because it gets no new chunk.
  *
  * @param writableServerCount the servers that have room for two chunks
  * @param deletingSpace the space of the servers that can delete replicas now, or null if all of them can
@@ -47,7 +47,7 @@ public record ClusterSpace(
                                 && server.getUsage().getDiskOfflineNanos() < DISK_OUTAGE_GRACE_NANOS)) {
                     return null;
                 }
-                if (server.getUsage().getCapacityBytes() > 0) {
+                if (server.getUsage().getCapacityBytes() > 0 && !server.isInMaintenance()) {
                     servers.add(server);
                 }
             }

@@ -9,8 +9,10 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
@@ -352,6 +354,25 @@ final class TrashTest extends LifecycleFixture {
         }
 
         assertThat(listTrash("/")).hasSizeBetween(1, 24);
+    }
+
+    @Test
+    void spaceOfADomainInMaintenanceDoesNotPreventEviction() throws IOException {
+        fillClusterToEvictionThreshold();
+        SimulatedChunkServer enlargedServer = cluster.getChunkServers().getFirst();
+        limitDiskCapacity(List.of(enlargedServer), 64 << 20);
+        deleteOldFiles();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(listTrash("/")).hasSize(30);
+
+        cluster.waitForResult(asyncClient.runAdminCommand(AdminRequest.newBuilder()
+                .setStartMaintenance(Maintenance.newBuilder()
+                        .setFailureDomain(enlargedServer.getFailureDomain())
+                        .setDurationSeconds(600))
+                .build()));
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(listTrash("/")).hasSizeBetween(20, 29);
     }
 
     private void fillClusterToEvictionThreshold() throws IOException {
