@@ -136,6 +136,7 @@ public final class AdminCommand {
 
         @Override
         String selectServer(AdminConnection connection) throws IOException {
+            connection.checkPermission(createRequest());
             Set<String> addresses =
                     connection.fetchGroupStatus().responsesByAddress().keySet();
             if (!addresses.contains(address)) {

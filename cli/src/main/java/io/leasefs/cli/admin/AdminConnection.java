@@ -71,6 +71,20 @@ final class AdminConnection implements AutoCloseable {
                 .getAddress();
     }
 
+    /**
+     * For a command that depends on the status. If the token may not read that, sends {@code command} to a server that
+     * refuses it and records the refusal in its audit log.
+     */
+    void checkPermission(AdminRequest.Builder command) throws LeaseFsException {
+        for (var entry : probe.fetchGroupStatus(List.copyOf(addresses))
+                .responsesByAddress()
+                .entrySet()) {
+            if (entry.getValue().getClusterStatus().getIsRestricted()) {
+                sendCommand(entry.getKey(), command);
+            }
+        }
+    }
+
     /** Sends {@code command} once, and throws its failure. */
     MetadataResponse sendCommand(String address, AdminRequest.Builder command) throws LeaseFsException {
         MetadataResponse response = probe.sendRequest(

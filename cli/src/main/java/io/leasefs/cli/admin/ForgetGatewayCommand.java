@@ -15,6 +15,7 @@ final class ForgetGatewayCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
+        connection.checkPermission(AdminRequest.newBuilder().setForgetGatewayName(name));
         var deadline = new Deadline(MetadataProbe.ELECTION_TIMEOUT.multipliedBy(3));
         GroupStatus group = connection.fetchGroupStatus();
         while (group.getStatuses().isEmpty()) {

@@ -78,6 +78,7 @@ final class MaintenanceCommand {
 
         @Override
         void runWithConnection(AdminConnection connection) throws IOException {
+            connection.checkPermission(AdminRequest.newBuilder().setEndMaintenanceId(0));
             var deadline = new Deadline(timeout, POLL_INTERVAL);
             while (true) {
                 StorageStatus storage = connection.waitForLeader().getStorage();

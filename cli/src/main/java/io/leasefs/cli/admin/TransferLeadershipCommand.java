@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import com.google.common.base.Strings;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.MetadataServerStatus;
@@ -24,6 +25,8 @@ final class TransferLeadershipCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException {
+        connection.checkPermission(
+                AdminRequest.newBuilder().setTransferLeadershipAddress(Strings.nullToEmpty(requestedAddress)));
         MetadataServerStatus leader = connection.waitForLeader().getServer();
         List<String> successors = listSuccessors(leader);
         var deadline = new Deadline(timeout, POLL_INTERVAL);

@@ -195,6 +195,11 @@ final class TrashCommandTest {
         writeText("/exports/a", "a");
         runCommand("admin", "declare-dead", configOption).assertFailure("permission denied");
         runCommand("admin", "token", "revoke", "editor", configOption).assertFailure("permission denied");
+        String address = cluster.nodes().getMetadataServers().getFirst().getAddress();
+        runCommand("admin", "maintenance", "end", configOption).assertFailure("permission denied");
+        runCommand("admin", "transfer-leadership", configOption).assertFailure("permission denied");
+        runCommand("admin", "forget-gateway", "gateway:1", configOption).assertFailure("permission denied");
+        runCommand("admin", "override-vote-gate", address, configOption).assertFailure("permission denied");
         runCommand("mv", "/exports/a", "/exports/b", configOption).assertSuccess();
         OutputStream replacement = cluster.client()
                 .createFile(
@@ -208,6 +213,10 @@ final class TrashCommandTest {
                 .filteredOn(line -> line.contains("permission_denied"))
                 .anyMatch(line -> line.contains("declare_silent_servers_dead"))
                 .anyMatch(line -> line.contains("revoke_token_hash"))
+                .anyMatch(line -> line.contains("end_maintenance_id"))
+                .anyMatch(line -> line.contains("transfer_leadership_address"))
+                .anyMatch(line -> line.contains("forget_gateway_name"))
+                .anyMatch(line -> line.contains("override_vote_gate"))
                 .anyMatch(line -> line.contains("\"create\"") && line.contains("/exports/b"));
     }
 
