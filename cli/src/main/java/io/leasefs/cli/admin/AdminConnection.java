@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** An operator's access to the metadata group. It finds members that the configuration does not list. */
@@ -72,16 +73,14 @@ final class AdminConnection implements AutoCloseable {
     }
 
     /**
-     * For a command that depends on the status. If the token may not read that, sends {@code command} to a server that
+     * For a command that depends on the status. If the token may not read that, sends {@code command} to the leader, which
      * refuses it and records the refusal in its audit log.
      */
     void checkPermission(AdminRequest.Builder command) throws LeaseFsException {
-        for (var entry : probe.fetchGroupStatus(List.copyOf(addresses))
-                .responsesByAddress()
-                .entrySet()) {
-            if (entry.getValue().getClusterStatus().getIsRestricted()) {
-                sendCommand(entry.getKey(), command);
-            }
+        Optional<ClusterStatus> leader =
+                probe.fetchGroupStatus(List.copyOf(addresses)).findLeaderStatus();
+        if (leader.isPresent() && leader.get().getIsRestricted()) {
+            sendCommand(leader.get().getServer().getAddress(), command);
         }
     }
 
