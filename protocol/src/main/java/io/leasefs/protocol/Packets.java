@@ -30,8 +30,10 @@ public final class Packets {
     /** The most payload bytes in one chunk. */
     public static final long MAX_CHUNK_BYTES = 1 << 30;
 
+    /** The index of the payload length within a packet. */
+    public static final int LENGTH_INDEX = 5;
+
     private static final int FLAGS_INDEX = 4;
-    private static final int LENGTH_INDEX = 5;
     private static final int FILE_ID_INDEX = 8;
     private static final int OFFSET_INDEX = 16;
     private static final int FLUSH_FLAG = 1;
@@ -106,7 +108,8 @@ public final class Packets {
         return HEADER_BYTES + payloadLength;
     }
 
-    private static int computeChecksum(ByteBuf buffer, int index) {
+    /** Returns the CRC32C that the packet should have. The buffer must hold the length that its header states. */
+    public static int computeChecksum(ByteBuf buffer, int index) {
         return Crc32c.computeChecksum(
                 buffer.nioBuffers(index + FLAGS_INDEX, getPacketLength(buffer, index) - FLAGS_INDEX));
     }

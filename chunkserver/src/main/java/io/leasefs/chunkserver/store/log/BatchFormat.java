@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.chunkserver.store.ByteErrors;
 import io.leasefs.chunkserver.wire.BatchTable;
 import io.leasefs.chunkserver.wire.PreviousBatch;
 import io.leasefs.protocol.Crc32c;
@@ -103,10 +104,19 @@ record BatchFormat(long salt) {
         for (int index = SECTOR_BYTES; index < header.limit(); index += SECTOR_BYTES) {
             if (isZero(header, index, Math.min(index + SECTOR_BYTES, header.limit()))) {
                 // Zeros that start before the sector are padding, which only a damaged table length includes.
-                return !isZero(header, index - PREFIX_BYTES, index);
+                return !isZero(header, index - PREFIX_BYTES, index) && !hasDamagedTableLength(address, header, index);
             }
         }
         return isZero(header, 0, PREFIX_BYTES) || header.getInt(0) == computeChecksum(address, header);
+    }
+
+    /** Returns whether one changed byte of the table length gives an intact table that ends by {@code limitIndex}. */
+    private boolean hasDamagedTableLength(long address, ByteBuffer header, int limitIndex) {
+        ByteBuffer candidate = ByteBuffer.allocate(limitIndex).put(header.slice(0, limitIndex));
+        return IntStream.rangeClosed(0, limitIndex - PREFIX_BYTES)
+                .filter(length -> ByteErrors.isWithinOneByte(length ^ header.getInt(4)))
+                .anyMatch(length -> header.getInt(0)
+                        == computeChecksum(address, candidate.putInt(4, length).slice(0, PREFIX_BYTES + length)));
     }
 
     /** Returns the unverified prefix and table, or null if the table length is invalid or exceeds the file. */

@@ -43,6 +43,15 @@ final class PacketIndexBuilder {
         sequence = new PacketSequence();
     }
 
+    /** Follows {@link #skipBytes} if the skipped packet was a flush point at {@code offset}, where the next one starts. */
+    void addFlushPoint(long offset) {
+        sequence = PacketSequence.fromProgress(Progress.newBuilder()
+                .setStartOffset(offset)
+                .setEndOffset(offset)
+                .setFlushPoint(offset)
+                .build());
+    }
+
     /** Returns the packets after the last skipped bytes. */
     Progress getLastExtent() {
         return sequence.getProgress();

@@ -8,8 +8,6 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaDamage.Tail;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -18,7 +16,6 @@ import java.util.List;
 /** Finds the intact packets among the stored bytes of one replica, and resynchronizes after damaged bytes. */
 final class PacketScanner {
     private static final int BUFFER_BYTES = 1 << 20;
-    private static final int SECTOR_BYTES = 512;
     private static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
 
     /** Bounds a fence result. The bytes after the last reported extent count as a damaged tail. */
@@ -97,37 +94,26 @@ final class PacketScanner {
             }
             endedExtents.add(extent);
             builder.skipBytes(skippedBytes);
+            if (skippedBytes == Packets.HEADER_BYTES) {
+                // Only an empty packet is that short, and every empty packet is a flush point.
+                builder.addFlushPoint(Packets.getStartOffset(buffer, index));
+            }
         }
         return builder.addPacket(buffer, index);
     }
 
-    /**
-     * An interrupted write leaves a packet that is cut short, or whose unwritten sectors read as zeros. That packet was
-     * never acknowledged, so it does not count as damage. A complete packet that fails its checksum may have been
-     * acknowledged.
-     */
+    /** A torn packet was never acknowledged, so it does not count as damage. Any other invalid packet may have been. */
     private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
-        int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), MAX_PACKET_BYTES);
-        ByteBuf packet = reader.readBuffer(builder.getPacketBytes(), lengthBytes, this::recordReadError);
+        int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), TornPackets.MAX_INSPECTED_BYTES);
+        ByteBuf tail = reader.readBuffer(builder.getPacketBytes(), lengthBytes, this::recordReadError);
         try {
-            int byteCount = packet.writerIndex();
-            boolean isCutShort = byteCount < Packets.HEADER_BYTES
-                    || (Packets.getPayloadLength(packet, 0) <= Packets.MAX_PAYLOAD_BYTES
-                            && Packets.getPacketLength(packet, 0) > byteCount);
             if (hasReadError) {
                 return Tail.DAMAGED;
             }
-            return isCutShort || hasUnwrittenSector(packet) ? Tail.INTACT : Tail.POSSIBLY_TORN;
+            return TornPackets.isTorn(tail, reader.chunkId()) ? Tail.INTACT : Tail.POSSIBLY_TORN;
         } finally {
-            packet.release();
+            tail.release();
         }
-    }
-
-    /** The first and the last sector of a write may hold only a few of its bytes. */
-    private static boolean hasUnwrittenSector(ByteBuf bytes) {
-        return bytes.getInt(0) == 0
-                || bytes.getInt(bytes.writerIndex() - Integer.BYTES) == 0
-                || ByteBufUtil.indexOf(Unpooled.wrappedBuffer(new byte[SECTOR_BYTES]), bytes) >= 0;
     }
 
     private PacketScan summarizeScan(Tail tail) {

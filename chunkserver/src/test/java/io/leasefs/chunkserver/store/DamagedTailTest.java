@@ -1,0 +1,214 @@
+package io.leasefs.chunkserver.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.leasefs.chunkserver.TestPackets;
+import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
+import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.testkit.SimulatedDisk;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A load tells damage in the last write of an open replica from an interrupted write, whatever the payload is. */
+final class DamagedTailTest {
+    private static final int SECTOR_BYTES = 512;
+    private static final int FIRST_PAYLOAD_BYTES = 100;
+    private static final int LAST_PAYLOAD_BYTES = 1200;
+    private static final int[] ERROR_MASKS = {1, 2, 4, 8, 16, 32, 64, 128, 255};
+
+    /** The range of the last payload that is zero. */
+    enum Payload {
+        RANDOM(LAST_PAYLOAD_BYTES, 0, 0),
+        ZEROS(LAST_PAYLOAD_BYTES, 0, LAST_PAYLOAD_BYTES),
+        INNER_ZEROS(LAST_PAYLOAD_BYTES, 50, 1100),
+        TRAILING_ZEROS(100, 90, 100),
+        EMPTY(0, 0, 0);
+
+        private final int length;
+        private final int zeroStartIndex;
+        private final int zeroEndIndex;
+
+        Payload(int length, int zeroStartIndex, int zeroEndIndex) {
+            this.length = length;
+            this.zeroStartIndex = zeroStartIndex;
+            this.zeroEndIndex = zeroEndIndex;
+        }
+
+        byte[] createBytes() {
+            byte[] bytes = createRandomBytes(length);
+            Arrays.fill(bytes, zeroStartIndex, zeroEndIndex, (byte) 0);
+            return bytes;
+        }
+    }
+
+    private StoreFixture fixture;
+    private SimulatedDisk.Snapshot snapshot;
+    private String path;
+    private byte[] storedBytes;
+    private int writePosition;
+    private int packetPosition;
+    private int endPosition;
+
+    static Stream<Arguments> listStoresAndPayloads() {
+        return Stream.of(StoreType.values())
+                .flatMap(storeType -> Stream.of(Payload.values()).map(payload -> Arguments.of(storeType, payload)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listStoresAndPayloads")
+    void reportsAnyDamagedByteOfLastWrite(StoreType storeType, Payload payload) throws IOException {
+        writeReplica(storeType, payload.createBytes());
+
+        List<String> unnoticedErrors = new ArrayList<>();
+        for (int position = writePosition; position < endPosition; position++) {
+            boolean isPayload = position >= packetPosition + Packets.HEADER_BYTES;
+            for (int mask : isPayload ? new int[] {ERROR_MASKS[position % ERROR_MASKS.length]} : ERROR_MASKS) {
+                if (loadWithBytes(position, (byte) (storedBytes[position] ^ mask))
+                                .getDamage()
+                        == null) {
+                    unnoticedErrors.add("%d^%d".formatted(position - packetPosition, mask));
+                }
+            }
+        }
+
+        assertThat(unnoticedErrors).as("packet index ^ mask").isEmpty();
+    }
+
+    /** The damaged length makes the table include a sector of the payload that is zero. */
+    @Test
+    void reportsDamagedTableLengthBeforeZeroSectorOfPayload() throws IOException {
+        writeReplica(StoreType.LOG, Payload.RANDOM.createBytes());
+        byte[] payload = Payload.RANDOM.createBytes();
+        int sectorIndex = writePosition + SECTOR_BYTES - packetPosition - Packets.HEADER_BYTES;
+        Arrays.fill(payload, sectorIndex, sectorIndex + SECTOR_BYTES, (byte) 0);
+        writeReplica(StoreType.LOG, payload);
+
+        assertThat(loadWithBytes(writePosition + 6, (byte) 4).getDamage()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void reportsOverwrittenHeaderWhoseLengthExceedsTheFile(StoreType storeType) throws IOException {
+        writeReplica(storeType, Payload.RANDOM.createBytes());
+        ByteBuffer header = ByteBuffer.wrap(createRandomBytes(Packets.HEADER_BYTES));
+        header.putInt(4, 2 * LAST_PAYLOAD_BYTES);
+
+        assertThat(loadWithBytes(packetPosition, header.array()).getDamage()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void reportsDamagedPacketBeforeTornOne(StoreType storeType) throws IOException {
+        writeReplica(storeType, Payload.RANDOM.createBytes());
+        // The first payload gets two damaged bytes, and the last packet loses its end.
+        int position = Bytes.indexOf(storedBytes, createRandomBytes(FIRST_PAYLOAD_BYTES));
+        byte[] bytes = Arrays.copyOfRange(storedBytes, position, endPosition);
+        bytes[0]++;
+        bytes[9]++;
+        Arrays.fill(bytes, endPosition - endPosition % SECTOR_BYTES - position, bytes.length, (byte) 0);
+
+        assertThat(loadWithBytes(position, bytes).getDamage()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void ignoresLastWriteWithAnyUnwrittenSector(StoreType storeType) throws IOException {
+        writeReplica(storeType, Payload.RANDOM.createBytes());
+
+        for (int position = writePosition; position < endPosition; ) {
+            int length = Math.min(SECTOR_BYTES - position % SECTOR_BYTES, endPosition - position);
+            UnsealedReplica loaded = loadWithBytes(position, new byte[length]);
+
+            assertThat(loaded.getDamage()).as("position %d", position).isNull();
+            assertThat(loaded.getDurable().getEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES);
+            position += length;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void reportsFlushPointOfDamagedEmptyPacket(StoreType storeType) throws IOException {
+        UnsealedReplica replica = createReplica(storeType);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] emptyPacket = appendPacket(replica, new byte[0], true);
+        appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), false);
+        locatePacket(storeType, emptyPacket);
+
+        UnsealedReplica loaded = loadWithBytes(packetPosition, (byte) ~storedBytes[packetPosition]);
+
+        assertThat(loaded.getDamage().getLaterExtentsList())
+                .containsExactly(TestPackets.createProgress(
+                        FIRST_PAYLOAD_BYTES, FIRST_PAYLOAD_BYTES + LAST_PAYLOAD_BYTES, FIRST_PAYLOAD_BYTES));
+    }
+
+    private static byte[] createRandomBytes(int length) {
+        var bytes = new byte[length];
+        new Random(length).nextBytes(bytes);
+        return bytes;
+    }
+
+    private UnsealedReplica createReplica(StoreType storeType) {
+        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
+        return fixture.createReplica();
+    }
+
+    private void writeReplica(StoreType storeType, byte[] lastPayload) {
+        UnsealedReplica replica = createReplica(storeType);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        locatePacket(storeType, appendPacket(replica, lastPayload, true));
+    }
+
+    /** Returns the bytes of the packet, once it is durable. */
+    private byte[] appendPacket(UnsealedReplica replica, byte[] payload, boolean isFlushPoint) {
+        ByteBuf packet = fixture.process.getAllocator().buffer(Packets.HEADER_BYTES + payload.length);
+        packet.writeZero(Packets.HEADER_BYTES).writeBytes(payload);
+        Packets.setHeader(
+                packet, 0, TestPackets.FILE_ID, replica.getDurable().getEndOffset(), payload.length, isFlushPoint);
+        byte[] bytes = ByteBufUtil.getBytes(packet);
+        int reportCount = fixture.durableReports.size();
+        replica.appendPackets(packet, fixture);
+        fixture.waitUntil(() -> fixture.durableReports.size() > reportCount);
+        return bytes;
+    }
+
+    /** Stops the store, and takes a snapshot of its disk. */
+    private void locatePacket(StoreType storeType, byte[] packet) {
+        fixture.host.cutPower();
+        snapshot = fixture.simulatedDisk.takeSnapshot();
+        path = fixture.simulatedDisk.listFileSizes().keySet().stream()
+                .filter(name -> name.endsWith(".segment") || name.endsWith(".open"))
+                .findFirst()
+                .orElseThrow();
+        storedBytes = fixture.simulatedDisk.readFile(path);
+        packetPosition = Bytes.indexOf(storedBytes, packet);
+        writePosition = packetPosition - (storeType == StoreType.LOG ? packetPosition % Disk.BLOCK_BYTES : 0);
+        endPosition = packetPosition + packet.length;
+    }
+
+    private UnsealedReplica loadWithBytes(int position, byte... bytes) throws IOException {
+        if (fixture.host.isRunning()) {
+            fixture.host.cutPower();
+        }
+        fixture.simulatedDisk.restoreSnapshot(snapshot);
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
+            file.appendDurably(position, ByteBuffer.wrap(bytes));
+        }
+        return fixture.restartWithOneReplica(UnsealedReplica.class);
+    }
+}
