@@ -2,13 +2,14 @@ package io.leasefs.chunkserver.store;
 
 import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
 import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.ReplicaDamage;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -195,29 +196,75 @@ final class UnreadableSectorTest {
         assertThat(verifyRange(loaded, 130_000, 300_000)).isEqualTo(300_000);
     }
 
-    @Test
-    @ExpectedFailure("after 16 unreadable blocks, a scan skips to the last unreadable block of that MiB")
-    void findsPacketsBetweenUnreadableRanges() {
-        String path = writeOpenReplica(StoreType.FILE);
+    /** A fence verifies a replica that has had a read error, before it answers. */
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void findsPacketsBetweenUnreadableRanges(StoreType storeType) {
+        String path = writeOpenReplica(storeType);
         makeRangeUnreadable(path, 20_000, 120_000);
         makeRangeUnreadable(path, 250_000, 250_001);
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
 
-        assertThat(fixture.restartWithOneReplica(UnsealedReplica.class)
-                        .getDamage()
-                        .getLaterExtentsList())
-                .anyMatch(extent -> extent.getStartOffset() <= 130_000);
+        fixture.waitFor(loaded.verifyPackets());
+
+        assertThat(loaded.getDamage().getLaterExtentsList()).anyMatch(extent -> extent.getStartOffset() <= 130_000);
     }
 
-    /** Stores 300,000 bytes in one unsealed replica, and returns the path of the file that has them. */
+    @Test
+    void findsSinglePacketInUnreadableReplicaWithRepeatedVerifications() throws IOException {
+        String path = writeOpenReplica(StoreType.FILE, 3_000_000);
+        makeAllUnreadableExceptPacket(path, 150);
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+
+        // Each verification tries 16 more of the 256 blocks of a MiB.
+        for (int count = 0; count < 16; count++) {
+            fixture.waitFor(loaded.verifyPackets());
+        }
+
+        assertThat(loaded.getDamage().getLaterExtentsList()).anyMatch(extent -> extent.getStartOffset() == 1_500_000);
+        assertThat(verifyRange(loaded, 1_500_000, 1_510_000)).isGreaterThanOrEqualTo(1_510_000);
+    }
+
+    @Test
+    void findsPacketOfSealedReplicaWithoutIndexWithRepeatedReads() throws IOException {
+        writeOpenReplica(StoreType.FILE);
+        SealedReplica sealed = fixture.waitFor(
+                fixture.restartWithOneReplica(UnsealedReplica.class).sealReplica(0, 300_000));
+        fixture.waitFor(sealed.markCorrupt());
+        makeAllUnreadableExceptPacket(findLargestFile(), 15);
+
+        assertThat(IntStream.range(0, 5))
+                .anySatisfy(_ -> assertThatCode(() -> verifyRange(sealed, 150_000, 160_000))
+                        .doesNotThrowAnyException());
+    }
+
+    private void makeAllUnreadableExceptPacket(String path, int packetIndex) {
+        int packetBytes = Packets.HEADER_BYTES + 10_000;
+        makeRangeUnreadable(path, 0, packetIndex * packetBytes - Disk.BLOCK_BYTES);
+        makeRangeUnreadable(
+                path,
+                (packetIndex + 1) * packetBytes + Disk.BLOCK_BYTES,
+                fixture.simulatedDisk.listFileSizes().get(path) + SECTOR_BYTES);
+    }
+
     private String writeOpenReplica(StoreType storeType) {
+        return writeOpenReplica(storeType, 300_000);
+    }
+
+    /** Stores one unsealed replica in packets of 10,000 bytes, and returns the path of the file that has them. */
+    private String writeOpenReplica(StoreType storeType, int lengthBytes) {
         fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
         UnsealedReplica replica = fixture.createReplica();
-        for (int offset = 0; offset < 300_000; offset += 10_000) {
+        for (int offset = 0; offset < lengthBytes; offset += 10_000) {
             int endOffset = offset + 10_000;
             fixture.appendPacket(replica, offset, 10_000, true);
             fixture.waitUntil(() -> replica.getDurable().getEndOffset() == endOffset);
         }
         fixture.host.cutPower();
+        return findLargestFile();
+    }
+
+    private String findLargestFile() {
         return fixture.simulatedDisk.listFileSizes().entrySet().stream()
                 .filter(file -> !file.getKey().endsWith("spare"))
                 .max(Map.Entry.comparingByValue())

@@ -10,6 +10,7 @@ import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.packet.FailedBlocks;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.ChunkId;
@@ -56,6 +57,7 @@ public final class FileReplicaStore implements ReplicaStore {
             .weigher((Long _, PacketIndex index) -> 256 + 2 * Long.BYTES * index.entryCount())
             .build();
 
+    private final FailedBlocks failedBlocks = new FailedBlocks();
     private final StoppableLoop maintenanceLoop;
     private long lastSerialNumber;
 
@@ -110,7 +112,7 @@ public final class FileReplicaStore implements ReplicaStore {
 
     PacketReader openReader(String path, ChunkId chunkId) throws IOException {
         try {
-            return new PacketReader(allocator, disk.openFile(path), chunkId);
+            return new PacketReader(allocator, disk.openFile(path), chunkId, failedBlocks);
         } catch (IOException e) {
             throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
         }

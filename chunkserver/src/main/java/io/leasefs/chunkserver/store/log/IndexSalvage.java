@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.LogReader.LoadedIndex;
+import io.leasefs.chunkserver.store.packet.FailedBlocks;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.chunkserver.store.packet.PacketScan;
 import io.leasefs.chunkserver.wire.ExtentList;
@@ -19,7 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Rebuilds the damaged index of a sealed replica from its packets, which may be the only ones left. Methods block. */
-record IndexSalvage(Disk disk, ByteBufAllocator allocator, Sealed entry) {
+record IndexSalvage(Disk disk, ByteBufAllocator allocator, FailedBlocks failedBlocks, Sealed entry) {
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     /** The tag and the length of {@code SealedIndex.extents}. */
@@ -92,7 +93,8 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, Sealed entry) {
             throw new IOException("the extents differ from the footprint of the seal record");
         }
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
-        try (var reader = new PacketReader(allocator, new ExtentReader(disk, entry.serialNumber(), extents), chunkId)) {
+        try (var reader = new PacketReader(
+                allocator, new ExtentReader(disk, entry.serialNumber(), extents), chunkId, failedBlocks)) {
             PacketScan scan = reader.scanDurableBytes(extents.getSizeBytes());
             if (scan.index().entryCount() == 0 || (!isVerified && scan.damage() != null)) {
                 throw new IOException("the index and the packets are damaged");

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
+import io.leasefs.chunkserver.store.packet.FailedBlocks;
 import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
@@ -45,6 +46,7 @@ final class LogReader {
     private final Disk disk;
     private final ByteBufAllocator allocator;
     private final Catalog catalog;
+    private final FailedBlocks failedBlocks = new FailedBlocks();
     private final Cache<IndexKey, LoadedIndex> indexesByAddress = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(INDEX_CACHE_BYTES)
@@ -140,7 +142,8 @@ final class LogReader {
     }
 
     PacketReader openPackets(CatalogEntry entry, ChunkId chunkId) throws IOException {
-        return new PacketReader(allocator, new ExtentReader(disk, entry.serialNumber(), getExtents(entry)), chunkId);
+        return new PacketReader(
+                allocator, new ExtentReader(disk, entry.serialNumber(), getExtents(entry)), chunkId, failedBlocks);
     }
 
     ExtentMap getExtents(CatalogEntry entry) throws IOException {
@@ -166,7 +169,7 @@ final class LogReader {
         } catch (DamagedReplicaException error) {
             if (entry.isCorrupt()) {
                 try {
-                    return new IndexSalvage(disk, allocator, entry).rebuildIndex();
+                    return new IndexSalvage(disk, allocator, failedBlocks, entry).rebuildIndex();
                 } catch (IOException | IllegalArgumentException salvageError) {
                     error.addSuppressed(salvageError);
                 }

@@ -300,7 +300,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         ReplicaDamage scanDamage = scan.damage();
         boolean isScanComplete = scanDamage == null
                 || (!scanDamage.getHasReadError() && scan.index().packetBytes() == index.packetBytes());
-        if (scan.index().packetBytes() > index.packetBytes() || (isIndexIncomplete && isScanComplete)) {
+        if (scan.index().hasMorePackets(index) || (isIndexIncomplete && isScanComplete)) {
             index = scan.index();
         }
         deviceErrorNanoTime =

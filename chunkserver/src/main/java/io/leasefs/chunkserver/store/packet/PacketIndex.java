@@ -47,6 +47,14 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
         return entryIndex < entryCount ? positions[entryIndex] : packetBytes;
     }
 
+    /** Compares two indexes of one replica: this one ends later, or else starts earlier or has fewer gaps. */
+    boolean hasMorePackets(PacketIndex other) {
+        if (packetBytes != other.packetBytes || entryCount == 0) {
+            return packetBytes > other.packetBytes;
+        }
+        return entryCount > other.entryCount || positions[0] < other.positions[0];
+    }
+
     PacketIndex withExtent(long startOffset, long endOffset) {
         Progress sealedExtent = Progress.newBuilder()
                 .setStartOffset(startOffset)

@@ -15,14 +15,21 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
-public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId) implements Closeable {
+public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, FailedBlocks failedBlocks)
+        implements Closeable {
     /** Bounds the time of one read, because a disk can take seconds to give up on a sector. */
     private static final int MAX_FAILED_BLOCK_COUNT = 16;
+
+    private record Block(long index, long failureNumber) {}
 
     /** Indexes the intact packets within the first {@code limitBytes}. */
     public PacketIndex scanPackets(long limitBytes) throws IOException {
@@ -166,35 +173,36 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     private void readBlocks(ByteBuf buffer, long position, int lengthBytes, Consumer<IOException> errorListener)
             throws IOException {
-        int failedCount = 0;
-        for (int index = 0; index < lengthBytes && failedCount < MAX_FAILED_BLOCK_COUNT; index = buffer.writerIndex()) {
-            int blockBytes =
-                    Math.min(lengthBytes - index, Disk.BLOCK_BYTES - (int) ((position + index) % Disk.BLOCK_BYTES));
-            if (!readBlock(buffer, position + index, blockBytes, errorListener)) {
-                failedCount++;
-            }
+        buffer.writeZero(lengthBytes);
+        ArrayDeque<Block> blocks = LongStream.rangeClosed(
+                        position / Disk.BLOCK_BYTES, (position + lengthBytes - 1) / Disk.BLOCK_BYTES)
+                .mapToObj(index -> new Block(index, failedBlocks.getFailureNumber(chunkId, index)))
+                .sorted(Comparator.comparingLong(Block::failureNumber))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        for (int failedCount = 0; failedCount < MAX_FAILED_BLOCK_COUNT && !blocks.isEmpty(); ) {
+            failedCount += readBlock(buffer, position, blocks.removeFirst(), errorListener) ? 0 : 1;
         }
         // Reading the rest backwards finds the packets after a long unreadable range, with at most one more failure.
-        int restIndex = buffer.writerIndex();
-        buffer.writeZero(lengthBytes - restIndex);
-        boolean isReadable = true;
-        for (int endIndex = lengthBytes; endIndex > restIndex && isReadable; ) {
-            int index = Math.max(restIndex, endIndex - 1 - (int) ((position + endIndex - 1) % Disk.BLOCK_BYTES));
-            isReadable = readBlock(buffer.writerIndex(index), position + index, endIndex - index, errorListener);
-            endIndex = index;
+        for (Block block : blocks.reversed()) {
+            if (block.failureNumber() == 0 && !readBlock(buffer, position, block, errorListener)) {
+                break;
+            }
         }
-        buffer.writerIndex(lengthBytes);
     }
 
-    /** Appends {@code blockBytes} to {@code buffer}, and returns false if they are zeros in place of unreadable bytes. */
-    private boolean readBlock(ByteBuf buffer, long position, int blockBytes, Consumer<IOException> errorListener)
+    /** Fills the part of {@code buffer} that lies in {@code block}, and returns false if that part is unreadable and zero. */
+    private boolean readBlock(ByteBuf buffer, long bufferPosition, Block block, Consumer<IOException> errorListener)
             throws IOException {
-        int endIndex = buffer.writerIndex() + blockBytes;
-        IOException error = tryRead(buffer, position, blockBytes);
+        long blockOffset = block.index() * Disk.BLOCK_BYTES - bufferPosition;
+        int startIndex = (int) Math.max(0, blockOffset);
+        int lengthBytes = (int) Math.min(buffer.writerIndex(), blockOffset + Disk.BLOCK_BYTES) - startIndex;
+        ByteBuf part = buffer.slice(startIndex, lengthBytes).clear();
+        IOException error = tryRead(part, bufferPosition + startIndex, lengthBytes);
         if (error != null) {
             errorListener.accept(error);
         }
-        buffer.writeZero(endIndex - buffer.writerIndex());
+        part.writeZero(part.writableBytes());
+        failedBlocks.recordRead(chunkId, block.index(), error == null);
         return error == null;
     }
 
