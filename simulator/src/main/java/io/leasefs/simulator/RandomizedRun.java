@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.time.Duration;
@@ -87,6 +88,13 @@ public final class RandomizedRun {
         scheduler.writeTrace("FAULTS END");
         faults.endFaults();
         new LivenessChecker(cluster, workload).checkRecovery();
+
+        // This draw comes last, so that the scenario changes nothing in the run before it.
+        if (scheduler.drawChance(0.05)) {
+            cluster.getNodes().forEach(SimulatedNode::cutPower);
+            LateFenceScenario.runScenario(scheduler, cluster.getOptions().storeType());
+            statistics.countEvent("late fence scenarios");
+        }
     }
 
     private ClusterOptions drawOptions() {
