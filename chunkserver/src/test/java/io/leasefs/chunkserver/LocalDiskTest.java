@@ -2,6 +2,8 @@ package io.leasefs.chunkserver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.leasefs.chunkserver.disk.LocalDisk;
@@ -9,7 +11,10 @@ import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +33,16 @@ final class LocalDiskTest {
         String output = new String(builder.start().getInputStream().readAllBytes(), UTF_8);
 
         assertThat(output).contains("DiskFullException");
+    }
+
+    @Test
+    void failsDeletionOnlyWhileDiskIsUnmounted(@TempDir Path mountPoint) throws IOException {
+        var disk = new LocalDisk(mountPoint);
+
+        assertThatThrownBy(() -> disk.deleteFile("log/replicas/1/1.replica")).isInstanceOf(NoSuchFileException.class);
+
+        disk.createDirectory("log");
+        assertThatCode(() -> disk.deleteFile("log/replicas/1/1.replica")).doesNotThrowAnyException();
     }
 
     /** Prints the exception of a write to /dev/full. */

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,11 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void deleteFile(String path) throws IOException {
-        Files.deleteIfExists(rootDirectory.resolve(path));
+        Path relativePath = Path.of(path);
+        if (!Files.deleteIfExists(rootDirectory.resolve(relativePath)) && relativePath.getNameCount() > 1) {
+            // A store's directory is missing only while the disk is unmounted, and the file may return with it.
+            Files.readAttributes(rootDirectory.resolve(relativePath.getName(0)), BasicFileAttributes.class);
+        }
         mappedFiles.removeMapping(path);
     }
 

@@ -52,7 +52,7 @@ public interface Disk {
     /** Atomically renames a file within its directory, and replaces any file at {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath) throws IOException;
 
-    /** Deletes a file. Has no effect if it does not exist. */
+    /** Deletes a file. Has no effect if it does not exist, but may fail if the first directory of its path does not. */
     void deleteFile(String path) throws IOException;
 
     /** Creates a directory in an existing parent. Has no effect if it exists. */

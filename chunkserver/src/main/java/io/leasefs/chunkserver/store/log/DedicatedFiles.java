@@ -6,6 +6,8 @@ import com.google.common.primitives.Longs;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.protocol.disk.Disk;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -37,11 +39,13 @@ final class DedicatedFiles {
     private static final int SUBDIRECTORY_COUNT = 256;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofHours(1);
 
     private final OpenLog log;
     private final Disk disk;
     private final SegmentMarker unloggedMarker;
     private final LongArrayFIFOQueue pendingDeletions = new LongArrayFIFOQueue();
+    private final Long2LongMap retryNanosBySerialNumber = new Long2LongOpenHashMap();
     private final Set<String> durableDirectories = new HashSet<>();
 
     /** Their files may be referred to after a restart, or wait for their deletion, and must not be written. */
@@ -144,7 +148,7 @@ final class DedicatedFiles {
                 .thenCompose(_ -> createDirectory(DIRECTORY, getSubdirectory(serialNumber)));
     }
 
-    /** Deletes a file in the background. The next start deletes one that a failure or a crash has left. */
+    /** Deletes a file in the background. That of a deleted replica is retried, and the next start deletes any other that is left. */
     void deleteFile(long serialNumber) {
         excludedSerialNumbers.add(serialNumber);
         pendingDeletions.enqueue(serialNumber);
@@ -172,13 +176,23 @@ final class DedicatedFiles {
                 });
     }
 
+    /** A replica that still exists may get a new file at the same path, which a retry would delete. */
+    private void scheduleRetry(long serialNumber, long delayNanos) {
+        if (log.catalog().findEntry(serialNumber) == null) {
+            retryNanosBySerialNumber.put(serialNumber, delayNanos);
+            log.loop().schedule(delayNanos, () -> deleteFile(serialNumber));
+        }
+    }
+
     private void deleteNextFile() {
         isDeleting = !pendingDeletions.isEmpty();
         if (isDeleting) {
             long serialNumber = pendingDeletions.dequeueLong();
+            long retryNanos = Math.max(RETRY_DELAY.toNanos(), 2 * retryNanosBySerialNumber.remove(serialNumber));
             CompletableFuture<Void> deletion = log.runActionInBackground(() -> disk.deleteFile(getPath(serialNumber)))
                     .exceptionally(error -> {
                         logFailure("delete", getPath(serialNumber), DiskTasks.unwrapIoException(error));
+                        scheduleRetry(serialNumber, Math.min(retryNanos, MAX_RETRY_DELAY.toNanos()));
                         return null;
                     });
             DiskTasks.handleCompletion(log.loop(), deletion, () -> {

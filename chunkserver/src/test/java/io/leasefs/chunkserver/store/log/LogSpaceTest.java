@@ -61,6 +61,21 @@ final class LogSpaceTest {
     }
 
     @Test
+    void freesDedicatedFileWhoseFirstDeletionFails() {
+        SealedReplica sealed = fixture.waitFor(writeReplica(0).sealReplica(0, REPLICA_BYTES));
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+        assertThat(fixture.simulatedDisk.listFileSizes().keySet()).anyMatch(path -> path.endsWith(".replica"));
+
+        fixture.waitFor(sealed.deleteReplica());
+        fixture.simulatedDisk.setFailed(true);
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        fixture.simulatedDisk.setFailed(false);
+        fixture.scheduler.runFor(MAINTENANCE_TIME);
+
+        assertThat(fixture.simulatedDisk.listFileSizes().keySet()).noneMatch(path -> path.endsWith(".replica"));
+    }
+
+    @Test
     void freesDedicatedFileAfterSpareSegmentIsUsedUp() {
         SealedReplica sealed = fixture.waitFor(writeReplica(0).sealReplica(0, REPLICA_BYTES));
         fixture.waitFor(writeReplica(1).sealReplica(0, REPLICA_BYTES));
