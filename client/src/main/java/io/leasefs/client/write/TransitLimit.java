@@ -13,29 +13,60 @@ import java.time.Duration;
 final class TransitLimit {
     static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
 
+    private static final long NEVER = Long.MAX_VALUE;
     private static final long MIN_BYTES = 2 * MAX_PACKET_BYTES;
     private static final long TARGET_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_GROWTH_FACTOR = 8;
 
     private static final long MAX_ROUND_TRIP_NANOS = HeartbeatMonitor.PIPELINE_SILENCE_TIMEOUT.toNanos();
 
+    /** Exceeds the time in which a queue of earlier bytes drains. */
+    private static final long SAMPLE_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
+
     private long limitBytes = MIN_BYTES;
 
     /** The shortest delay of any answer. Bytes that are on the wire for that long wait in no queue. */
     private long roundTripNanos = MAX_ROUND_TRIP_NANOS;
 
+    /** The time since which the limit is at its lowest, and no answer has come within the target. */
+    private long periodStartNanos = NEVER;
+
+    /** The shortest delay of an answer in that period. */
+    private long periodRoundTripNanos = MAX_ROUND_TRIP_NANOS;
+
     long getBytes() {
         return limitBytes;
     }
 
-    void recordRoundTrip(long nanos) {
+    /**
+     * The round trip may also rise. Only delays at the lowest limit can show that: at a higher one they include a queue that
+     * would grow with each new estimate.
+     */
+    void recordRoundTrip(long nanos, long nowNanos) {
         roundTripNanos = Math.min(roundTripNanos, nanos);
+        periodRoundTripNanos = Math.min(periodRoundTripNanos, nanos);
+        if (limitBytes > MIN_BYTES || periodRoundTripNanos < TARGET_NANOS) {
+            periodStartNanos = NEVER;
+        } else if (periodStartNanos == NEVER) {
+            periodStartNanos = nowNanos;
+        } else if (nowNanos - periodStartNanos >= SAMPLE_PERIOD_NANOS) {
+            roundTripNanos = periodRoundTripNanos;
+            periodStartNanos = NEVER;
+        }
+        if (periodStartNanos == NEVER) {
+            periodRoundTripNanos = MAX_ROUND_TRIP_NANOS;
+        }
     }
 
     /** Records that {@code byteCount} bytes took at most {@code nanos} to arrive, which may raise the limit. */
     void recordDelivery(long byteCount, long nanos) {
         long maxBytes = Math.min(MAX_GROWTH_FACTOR * limitBytes, Protocols.STREAM_WINDOW_BYTES);
-        limitBytes = Math.max(limitBytes, Math.min(scaleToTarget(byteCount, nanos), maxBytes));
+        long targetBytes = scaleToTarget(byteCount, nanos);
+        if (targetBytes > byteCount) {
+            // Only whole packets are sent, so after a smaller increase the next sample would be the same.
+            targetBytes = Math.max(targetBytes, byteCount + MAX_PACKET_BYTES);
+        }
+        limitBytes = Math.max(limitBytes, Math.min(targetBytes, maxBytes));
     }
 
     /** Records that a probe waited for {@code nanos} behind at most {@code byteCount} bytes, which may lower the limit. */

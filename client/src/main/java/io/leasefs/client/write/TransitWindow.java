@@ -28,7 +28,7 @@ final class TransitWindow {
 
     /** The creation's answer is the only one that never waits behind the chunk's own bytes. */
     void recordCreation() {
-        limit.recordRoundTrip(loop.getNanoTime() - startNanos);
+        limit.recordRoundTrip(loop.getNanoTime() - startNanos, loop.getNanoTime());
     }
 
     /** Records that the bytes before {@code position} are not in transit. */
@@ -59,7 +59,7 @@ final class TransitWindow {
         if (probe == null) {
             return;
         }
-        limit.recordRoundTrip(loop.getNanoTime() - probe.sendNanos);
+        limit.recordRoundTrip(loop.getNanoTime() - probe.sendNanos, loop.getNanoTime());
         if (probe.transitBytes > 0) {
             Burst burst = probe.lastBurst;
             limit.recordDelivery(burst.endPosition - burst.startPosition, loop.getNanoTime() - burst.sendNanos);

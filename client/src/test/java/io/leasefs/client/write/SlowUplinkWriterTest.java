@@ -73,6 +73,19 @@ class SlowUplinkWriterTest extends SimulatedClientFixture {
         assertThat(writer.getFlushedLength()).isGreaterThan(50 * 400_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 550, 400000", "0, 900, 400000", "5, 900, 400000", "0, 1200, 150000"})
+    void recordingCatchesUpAfterRoundTripRisesAboveOneSecond(int earlierSeconds, int latencyMillis, int bytesPerSecond)
+            throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        recordFeed(writer, bytesPerSecond, earlierSeconds);
+        cluster.getNetwork().setLatency(Duration.ofMillis(latencyMillis), Duration.ofMillis(latencyMillis + 1));
+
+        recordFeed(writer, bytesPerSecond, 120);
+
+        assertThat(writer.getFlushedLength()).isGreaterThan((earlierSeconds + 105L) * bytesPerSecond);
+    }
+
     @Test
     void recordingCatchesUpAfterOutage() throws IOException {
         int feedBytesPerSecond = 125_000;
