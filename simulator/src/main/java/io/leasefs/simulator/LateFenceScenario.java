@@ -9,7 +9,6 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReadRequest;
@@ -45,7 +44,7 @@ final class LateFenceScenario {
         network = cluster.getNetwork();
     }
 
-    /** No other cluster may be running on {@code scheduler}. */
+    /** No server of another cluster may be running on {@code scheduler}. */
     static void runScenario(Scheduler scheduler, StoreType storeType) {
         scheduler.writeTrace("SCENARIO late fence");
         var cluster = new SimulatedCluster(
@@ -99,8 +98,6 @@ final class LateFenceScenario {
     /** Returns the tail of the hedge's pipeline, which does not get the packets. */
     private SimulatedNode hedgeFlushToTwoServers(SimulatedClient.BlockingWriter writer, byte[] bytes)
             throws LeaseFsException {
-        network.holdMessages(
-                matchMessage(MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
         network.dropMessages(matchMessage(PipelineResponse.class, PipelineResponse::hasAcknowledged)
                 .and(envelope -> cluster.getNode(envelope.destination()) instanceof SimulatedClient));
         List<Envelope> sentAppends = new ArrayList<>();

@@ -91,7 +91,7 @@ public final class RandomizedRun {
 
         // This draw comes last, so that the scenario changes nothing in the run before it.
         if (scheduler.drawChance(0.05)) {
-            cluster.getNodes().forEach(SimulatedNode::cutPower);
+            cluster.getServers().forEach(SimulatedNode::cutPower);
             LateFenceScenario.runScenario(scheduler, cluster.getOptions().storeType());
             statistics.countEvent("late fence scenarios");
         }
