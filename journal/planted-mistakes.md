@@ -54,6 +54,7 @@ others only the violation's message was compared with the mistake.
 | seal before a resent empty flush packet | survived 400 | Its acknowledgement can now be lost. A head's commit counts as visible, and each seal is checked against it, so no reader has to look in the few milliseconds. | 15 |
 | image omits retry results | survived 200 | Comparing images cannot see what all of them omit. An edit's result is now lost together with the power of all metadata servers, just after an image. | 8 |
 | lease clock counts a pause | survived 200 | A paused leader is replaced, so a sequence pauses all members. It was too short and rarely met the lease check; it now runs in half of the seeds that have it. | 43 |
+| a seal cuts bytes that the leader has not judged | survived 20,000 | It needs a hedge on two servers, and a fence that reaches the third behind the seal's decision. `LateFenceScenario` scripts that after the run of one seed in twenty, which leaves every run before it unchanged. | 6 |
 
 The other storage mistakes and the missing term fencing were run only with the new check. The latter has a sequence too: a deletion is held
 until its receiver has accepted a later term. "Before" and "after" are single samples from different commits.

@@ -16,4 +16,5 @@
 during a write with one sync can leave any of its sectors zero, so both faults give the same bytes on the disk, and no load can tell them apart.
 Reporting both as damage would leave recoveries to an operator after a power loss. A second sync before each acknowledgement would double
 the flush wait, and only move the problem to its own block. It would save no byte: a flush is lost only if its other two replicas are lost too.
-The same holds for a damaged last packet whose own payload has a sector of zeros, or ends in zeros: a torn write of other data gives those bytes too.
+The same holds for several damaged bytes in a last packet whose own payload has a sector of zeros, or ends in zeros: a torn write of other data
+gives those bytes too. [One damaged byte is recognized](damaged-last-packet-looked-torn.md).
