@@ -19,6 +19,7 @@ overlap the packet count, and a packet that is cut short must have its file id. 
 **Cost.** A start computes up to 512 checksums per torn replica. One in 256 torn packets of 64 KiB matches a wrong byte by chance, and shorter ones
 less often. It then counts as possibly torn, so its recovery waits for an operator if a second replica is lost and the third proves no end.
 
-**Test.** `DamagedTailTest`; 16 of its 19 cases failed before.
+**Test.** `DamagedTailTest`; 16 of its 19 cases failed before. On real processes, with two disks wiped, the leader restarted and one bit flipped
+(a length in the `file` store; a payload with zeros in the `log` store), a file of 9,000 flushed bytes closed at 6,000. It now waits with `recovery_data_missing`.
 
 **Still open.** Several damaged bytes in a last packet that also has zeros: see [zeroed-last-packet](zeroed-last-packet.md).
