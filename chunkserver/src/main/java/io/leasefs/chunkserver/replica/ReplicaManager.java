@@ -271,6 +271,7 @@ public final class ReplicaManager {
         FenceResult.Builder result = FenceResult.newBuilder()
                 .setFileId(command.getFileId())
                 .setChunkIndex(command.getChunkIndex())
+                .setPipelineId(command.getPipelineId())
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {
@@ -299,7 +300,7 @@ public final class ReplicaManager {
         return DiskTasks.submitTask(
                         volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
                         loop,
-                        () -> SealedProgress.readProgress(replica, command.getMaxFlushPoint()))
+                        () -> SealedProgress.readProgress(replica, command))
                 .thenCompose(result -> markIfIncomplete(replica, command, result)
                         .thenApply(_ -> absentResult.toBuilder()
                                 .mergeFrom(result)

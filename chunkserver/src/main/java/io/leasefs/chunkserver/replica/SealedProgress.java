@@ -1,15 +1,21 @@
 package io.leasefs.chunkserver.replica;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaDamage.Tail;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the last flush point of a sealed replica, which only its packets record. Methods block. */
@@ -23,21 +29,23 @@ final class SealedProgress {
     private final SealedReplica replica;
     private final Progress extent;
     private final long maxFlushPoint;
+    private final NavigableSet<Long> probeOffsets;
     private int readErrorCount;
 
-    private SealedProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
+    private SealedProgress(SealedReplica replica, long maxFlushPoint, List<Long> probeOffsets) throws IOException {
         this.replica = replica;
+        this.probeOffsets = new TreeSet<>(probeOffsets);
         extent = replica.readExtent();
         this.maxFlushPoint =
                 maxFlushPoint == 0 ? extent.getEndOffset() : Math.min(maxFlushPoint, extent.getEndOffset());
     }
 
     /**
-     * Returns the sealed extent and its last flush point up to {@code maxFlushPoint}, for which 0 means no limit. If a damaged
+     * Returns the sealed extent and its last flush point up to the limit in {@code query}. If a damaged
      * packet may hide that flush point, it returns the intact extents, which the leader merges with those of other replicas.
      */
-    static FenceResult readProgress(SealedReplica replica, long maxFlushPoint) throws IOException {
-        return new SealedProgress(replica, maxFlushPoint).searchFromEnd();
+    static FenceResult readProgress(SealedReplica replica, FenceReplica query) throws IOException {
+        return new SealedProgress(replica, query.getMaxFlushPoint(), query.getProbeOffsetsList()).searchFromEnd();
     }
 
     private FenceResult searchFromEnd() throws IOException {
@@ -77,13 +85,14 @@ final class SealedProgress {
                 .build();
     }
 
-    /** A damaged packet's length is unknown, so this probes at growing distances, and then reads backwards to the damage. */
+    /** A damaged packet's length is unknown, so this probes at growing distances and at the requested offsets, and then reads backwards to the damage. */
     private @Nullable Progress findExtentAfter(long damagedOffset) throws IOException {
         long lastOffset = extent.getEndOffset() - 1;
         long offset = damagedOffset;
         while (offset < lastOffset && readErrorCount < MAX_READ_ERROR_COUNT) {
             long minStepBytes = readErrorCount > 0 ? Packets.MAX_PAYLOAD_BYTES : MIN_PROBE_STEP_BYTES;
-            offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), lastOffset);
+            long maxOffset = Math.min(requireNonNullElse(probeOffsets.higher(offset), lastOffset), lastOffset);
+            offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), maxOffset);
             // A read that fails searches its whole range for the packet, so a probe asks for one byte.
             if (readIntactPackets(offset, offset + 1).getEndOffset() > offset) {
                 return prependIntactPackets(

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
@@ -27,7 +28,7 @@ class SealedProgressTest {
             throw new DamagedReplicaException("every packet is damaged", null);
         });
 
-        FenceResult result = SealedProgress.readProgress(replica, 0);
+        FenceResult result = SealedProgress.readProgress(replica, FenceReplica.getDefaultInstance());
 
         assertThat(result.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
         assertThat(requestedBytes).hasValueLessThan(3L * Protocols.MAX_READ_BYTES);

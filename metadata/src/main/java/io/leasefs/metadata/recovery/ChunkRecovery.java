@@ -21,9 +21,12 @@ import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,33 +75,65 @@ final class ChunkRecovery {
         recovery.sealedQuery = this;
         recovery.sealedEndOffset = getEvidence().answers().stream()
                 .mapToLong(FenceResult::getSealedEndOffset)
-                .reduce(0, Math::max);
+                .reduce(sealedEndOffset, Math::max);
         return recovery;
     }
 
-    /** Returns the end of the longest damaged sealed replica, or 0 unless {@link #extendToPipeline} created this recovery. */
+    /** Returns a query that asks the same sealed holders again, also for a packet at the end of the intact prefix. */
+    ChunkRecovery repeatSealedQuery() {
+        ChunkRecovery query = Objects.requireNonNullElse(sealedQuery, this);
+        AddChunk.Builder chunk =
+                AddChunk.newBuilder().setChunkIndex(chunkId.chunkIndex()).setPipelineId(PipelineIds.MATCH_BY_VERSION);
+        query.members.forEach(member -> chunk.addMemberStorageIds(member.storageId));
+        var repeated = new ChunkRecovery(scope, chunkId.fileId(), query.version, chunk.build());
+        repeated.sealedEndOffset = sealedEndOffset;
+        repeated.addProbeOffsets(query.fence.getProbeOffsetsList());
+        findProbeOffset().ifPresent(repeated.fence::addProbeOffsets);
+        return repeated;
+    }
+
+    /** Makes the holders of a damaged sealed replica look for an intact packet at each of {@code offsets}. */
+    void addProbeOffsets(List<Long> offsets) {
+        fence.addAllProbeOffsets(offsets);
+    }
+
+    private OptionalLong findProbeOffset() {
+        return listUnansweredServers(true).isEmpty()
+                ? getEvidence()
+                        .findProbeOffset(Objects.requireNonNullElse(sealedQuery, this)
+                                .fence
+                                .getProbeOffsetsList())
+                : OptionalLong.empty();
+    }
+
+    /** Returns the end of the longest damaged sealed replica, or 0 until {@link #extendToPipeline} has seen one. */
     long getSealedEndOffset() {
         return sealedEndOffset;
     }
 
     /** Returns whether a new sealed query may find more packets than the one that this recovery extends. */
     boolean needsNewSealedQuery() {
-        return sealedQuery != null
+        return hasSealedQuery()
                 && !getEvidence().isEndProven()
-                && sealedQuery.members.stream()
-                        .anyMatch(member -> (!hasCurrentAnswer(member)
-                                        || (member.hasReadError()
-                                                && scope.getNanos() - member.fenceNanos >= SEALED_QUERY_RETRY_NANOS))
-                                && scope.directory().findResponsiveStream(member.storageId) != null);
+                && (findProbeOffset().isPresent()
+                        || streamSealedHolders()
+                                .anyMatch(member -> (!hasCurrentAnswer(member)
+                                                || (member.hasReadError()
+                                                        && scope.getNanos() - member.fenceNanos
+                                                                >= SEALED_QUERY_RETRY_NANOS))
+                                        && scope.directory().findResponsiveStream(member.storageId) != null));
+    }
+
+    /** Returns the members of the sealed query that this recovery extends. */
+    private Stream<Member> streamSealedHolders() {
+        return sealedQuery == null ? Stream.empty() : sealedQuery.members.stream();
     }
 
     private List<FenceResult> listSealedAnswers() {
-        return sealedQuery == null
-                ? List.of()
-                : sealedQuery.members.stream()
-                        .filter(ChunkRecovery::hasCurrentAnswer)
-                        .map(member -> Objects.requireNonNull(member.answer))
-                        .toList();
+        return streamSealedHolders()
+                .filter(ChunkRecovery::hasCurrentAnswer)
+                .map(member -> Objects.requireNonNull(member.answer))
+                .toList();
     }
 
     private static boolean hasCurrentAnswer(Member member) {
@@ -133,6 +168,11 @@ final class ChunkRecovery {
 
     boolean isSealedQuery() {
         return pipelineId == PipelineIds.MATCH_BY_VERSION;
+    }
+
+    /** Returns whether this is a sealed query or extends one. */
+    boolean hasSealedQuery() {
+        return isSealedQuery() || sealedQuery != null;
     }
 
     boolean isSealedQueryOf(long sealedVersion, List<ReportStream> holders) {
@@ -179,6 +219,13 @@ final class ChunkRecovery {
     }
 
     void recordAnswer(ReportStream stream, FenceResult answer) {
+        // A sealed query and a fence of the pipeline can have the same version.
+        if (answer.hasPipelineId() && answer.getPipelineId() != pipelineId) {
+            if (sealedQuery != null) {
+                sealedQuery.recordAnswer(stream, answer);
+            }
+            return;
+        }
         for (Member member : members) {
             if (member.stream == stream && answer.getVersion() == version) {
                 // Sealed replicas of one version can differ in length after a restore, so none bounds the others.
@@ -256,10 +303,15 @@ final class ChunkRecovery {
      * does not know it and it is not connected. A dead member or an offline disk may return, so it is awaited.
      */
     List<String> listAwaitedServers() {
-        return members.stream()
-                .filter(member -> !member.hasAnswered())
+        return Stream.concat(
+                        members.stream().filter(member -> !member.hasAnswered()),
+                        streamSealedHolders()
+                                .filter(member -> !hasCurrentAnswer(member)
+                                        || !member.hasAnswered()
+                                        || (member.hasReadError() && !member.hasReplica())))
                 .map(this::findAwaitedName)
                 .filter(Objects::nonNull)
+                .distinct()
                 .toList();
     }
 
@@ -275,21 +327,21 @@ final class ChunkRecovery {
 
     /** Returns the names of the members without any answer that are connected, or silent and not declared dead. */
     List<String> listUnansweredServers(boolean isResponsive) {
-        List<String> names = new ArrayList<>();
-        for (Member member : members) {
+        List<Member> unansweredMembers = Stream.concat(
+                        members.stream().filter(member -> member.answer == null),
+                        streamSealedHolders().filter(member -> !hasCurrentAnswer(member)))
+                .toList();
+        Set<String> names = new LinkedHashSet<>();
+        for (Member member : unansweredMembers) {
             ChunkServerRecord record = scope.state().getChunkServers().findServer(member.storageId);
             ReportStream stream = scope.directory().findResponsiveStream(member.storageId);
-            if (member.answer == null && isResponsive && stream != null) {
+            if (isResponsive && stream != null) {
                 names.add(stream.getServer().getHello().getName());
-            } else if (member.answer == null
-                    && !isResponsive
-                    && stream == null
-                    && record != null
-                    && !record.getIsDead()) {
+            } else if (!isResponsive && stream == null && record != null && !record.getIsDead()) {
                 names.add(record.getName());
             }
         }
-        return names;
+        return List.copyOf(names);
     }
 
     /** Returns the servers that are known to hold the extent of {@code seal} at the recovery's version. */

@@ -78,6 +78,8 @@ final class FileRecovery {
     /** Closes the waiting file at {@code path} as {@link #previewDataLoss} shows, if that keeps {@code minLength} bytes. */
     void acceptLoss(String path, long minLength, boolean isViewComplete, Consumer<MetadataResponse> callback)
             throws LeaseFsException {
+        // A report or an answer may have arrived since the last step.
+        fenceChunks();
         StuckRecovery preview = previewDataLoss(path, isViewComplete);
         if (!preview.getRefusal().isEmpty()) {
             throw LeaseFsException.create(
@@ -117,15 +119,7 @@ final class FileRecovery {
         if (isEditInFlight || (restoredChunks != null && (copies == null || scope.getNanos() < startNanos))) {
             return;
         }
-        for (AddChunk chunk : file.getOpenChunks()) {
-            ChunkRecovery current = chunksByIndex.get(chunk.getChunkIndex());
-            if (restoredChunks != null) {
-                chunksByIndex.put(chunk.getChunkIndex(), restoredChunks.updateRecovery(file, chunk, current));
-            } else if (current == null) {
-                chunksByIndex.put(chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
-            }
-        }
-        chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
+        fenceChunks();
         if (chunksByIndex.values().stream().anyMatch(chunk -> chunk.expectsAnswer(ANSWER_TIMEOUT_NANOS))) {
             return;
         }
@@ -136,6 +130,19 @@ final class FileRecovery {
         } else {
             loss.prepareDecision(evidence);
         }
+    }
+
+    /** Adapts the queries to the current reports, and sends the fences that are due. */
+    private void fenceChunks() {
+        for (AddChunk chunk : file.getOpenChunks()) {
+            ChunkRecovery current = chunksByIndex.get(chunk.getChunkIndex());
+            if (restoredChunks != null) {
+                chunksByIndex.put(chunk.getChunkIndex(), restoredChunks.updateRecovery(file, chunk, current));
+            } else if (current == null) {
+                chunksByIndex.put(chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
+            }
+        }
+        chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
     }
 
     private RecoveryDecision decideRecovery(List<ChunkEvidence> evidence) {
@@ -186,7 +193,8 @@ final class FileRecovery {
         return isReplicated;
     }
 
-    /** Leaves out each chunk of a restored file that no server can have, because the lost log deleted it. */
+    /** Leaves out each chunk of a restored file that no server can have, because the lost log deleted it. Only a member that
+     * has survived without a replica suggests that. */
     private List<ChunkEvidence> listEvidence() {
         if (restoredChunks == null) {
             return chunksByIndex.values().stream()
@@ -199,7 +207,10 @@ final class FileRecovery {
                     chunk.getChunkIndex(),
                     chunk.getEvidence().answers(),
                     listAwaitedServers(chunk).isEmpty());
-            if (evidence.hasReplica() || !evidence.isComplete() || chunk.isSealedQuery()) {
+            if (evidence.hasReplica()
+                    || !evidence.isComplete()
+                    || evidence.answers().isEmpty()
+                    || chunk.hasSealedQuery()) {
                 chunks.add(evidence);
             }
         }

@@ -68,23 +68,27 @@ final class RestoredChunks {
                     .map(TrackedReplica::stream)
                     .distinct()
                     .toList();
-            if (current == null || !current.isSealedQueryOf(version, holders) || current.needsNewSealedQuery()) {
-                return ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
+            if (current == null || !current.isSealedQueryOf(version, holders)) {
+                current = ChunkRecovery.createSealedQuery(scope, chunkId, version, holders);
             }
-            return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;
+        } else if (current == null || (!current.hasSealedQuery() && current.getVersion() < pipelineVersion)) {
+            return new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
         }
-        return current != null && (current.isSealedQuery() || current.getVersion() >= pipelineVersion)
-                ? current
-                : new ChunkRecovery(scope, file.id(), pipelineVersion, chunk);
+        if (current.needsNewSealedQuery()
+                || (current.hasSealedQuery() && !current.isSealedQuery() && current.getVersion() < pipelineVersion)) {
+            current = current.repeatSealedQuery();
+        }
+        return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;
     }
 
-    /** Returns whether the sealed replicas are too damaged for a decision, and a pipeline member has missed their seal. */
+    /**
+     * Returns whether the responsive holders of sealed replicas allow no decision, and a pipeline member has missed their seal.
+     * The extended recovery still awaits the silent holders.
+     */
     private static boolean needsPipeline(ChunkRecovery current, AddChunk chunk, List<TrackedReplica> replicas) {
-        ChunkEvidence evidence = current.getEvidence();
         return current.isSealedQuery()
-                && evidence.isComplete()
-                && evidence.hasReplica()
-                && !evidence.isEndProven()
+                && current.listUnansweredServers(true).isEmpty()
+                && !current.getEvidence().isEndProven()
                 && replicas.stream()
                         .anyMatch(replica -> replica.getState() == ReplicaState.UNSEALED
                                 && replica.report().getPipelineId() == chunk.getPipelineId());

@@ -26,6 +26,8 @@ final class SealedFlushPointSearch {
     private final FileInode file;
     private final List<FenceResult> answers = new ArrayList<>();
 
+    private final List<Long> probeOffsets = new ArrayList<>();
+
     /** The end of the chunks that may still hold the flush point. */
     private long endOffset;
 
@@ -65,6 +67,8 @@ final class SealedFlushPointSearch {
         flushPoint = Math.min(extent.getFlushPoint(), endOffset);
         endOffset = file.extents().getStartOffset(answer.getChunkIndex());
         query = null;
+        answers.clear();
+        probeOffsets.clear();
     }
 
     void advanceSearch() {
@@ -73,6 +77,9 @@ final class SealedFlushPointSearch {
         }
         if (query == null || !query.expectsAnswer(ANSWER_TIMEOUT_NANOS)) {
             int chunkIndex = getChunkIndex();
+            new ChunkEvidence(chunkIndex, answers, false)
+                    .findProbeOffset(probeOffsets)
+                    .ifPresent(probeOffsets::add);
             answers.clear();
             query = ChunkRecovery.createSealedQuery(
                     scope,
@@ -81,6 +88,7 @@ final class SealedFlushPointSearch {
                     listHolders(chunkIndex));
             // A replica is longer than its chunk if a recovery has cut the chunk, or a restore has kept all packets.
             query.limitFlushPoint(endOffset);
+            query.addProbeOffsets(probeOffsets);
         }
         query.fenceMembers();
     }

@@ -2,6 +2,7 @@ package io.leasefs.simulator.scenario;
 
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkList;
@@ -309,7 +311,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure("After a restore, accept-data-loss ignores an unsealed replica while a sealed holder hangs")
     void acceptedLossCountsUnsealedReplicaBesideHungSealedHolder() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
         writer = writerClient.createFile(PATH);
@@ -335,6 +336,129 @@ class RestoreTest {
         runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
 
         assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptedLossCountsUnsealedReplicasIfTheOnlySealedHolderFails(boolean isDestroyed) throws IOException {
+        OpenChunkBackup chunk = sealOnTheHeadAlone(3);
+        chunk.pipeline().forEach(server -> flipBit(server, 2000));
+        SimulatedChunkServer head = chunk.pipeline().getFirst();
+        MessageRule answers = cluster.getNetwork().dropMessages(Messages.FENCE_RESULT.and(Messages.matchSource(head)));
+        cluster.restoreBackup(chunk.backup());
+        chunk.pipeline().subList(1, 3).forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> answers.getMatchCount() > 0);
+        head.crashProcess();
+        answers.removeRule();
+        if (isDestroyed) {
+            replaceDisks(List.of(head));
+        }
+        runForSeconds(6);
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        runForSeconds(5);
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
+    @Test
+    void acceptedLossWaitsForSilentSealedHolderOutsideThePipeline() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 4));
+        writer = writerClient.createFile(PATH);
+        for (int index = 0; index < 3; index++) {
+            flushBytes(1000);
+        }
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.getLast().crashProcess();
+        closeAndBackUp();
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        runForSeconds(3 * SETTINGS.deadServerTimeout().toSeconds());
+        SimulatedChunkServer copyHolder = cluster.listSealedReplicaHolders(chunkId).stream()
+                .filter(server -> !pipeline.contains(server))
+                .findAny()
+                .orElseThrow();
+        flipBit(copyHolder, 2000);
+        pipeline.forEach(server -> flipBit(server, 1000));
+        pipeline.forEach(server -> flipBit(server, 2000));
+        cluster.restoreBackup(backup);
+        pipeline.getLast().startProcess();
+        runForSeconds(10);
+        copyHolder.crashProcess();
+        runForSeconds(3);
+        client = cluster.createClient();
+
+        assertThatThrownBy(() -> runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH)))
+                .hasMessageContaining(copyHolder.getHost().getName());
+
+        copyHolder.startProcess();
+        runForSeconds(5);
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
+    /** The head's answer to a pipeline fence arrives after a restart of another member has started a new sealed query. */
+    @Test
+    void lateAnswerAboutThePipelineDoesNotReplaceASealedOne() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        for (int index = 0; index < 3; index++) {
+            flushBytes(1000);
+        }
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.getLast().crashProcess();
+        closeAndBackUp();
+        pipeline.forEach(server -> flipBit(server, 2000));
+        pipeline.subList(1, 3).forEach(server -> flipBit(server, 1000));
+        var fromHead = Messages.FENCE_RESULT.and(Messages.matchSource(pipeline.getFirst()));
+        var isAbsent = Messages.matchReport(message -> message.getFenceResults().getResultsList().stream()
+                .anyMatch(result -> result.getChunkIndex() == 0 && !result.getIsPresent()));
+        MessageRule lateAnswer = cluster.getNetwork().holdMessages(fromHead.and(isAbsent));
+        cluster.restoreBackup(backup);
+        pipeline.getLast().startProcess();
+        cluster.waitUntil(() -> lateAnswer.getMatchCount() > 0);
+        MessageRule sealedFence = cluster.getNetwork()
+                .holdMessages(Messages.matchCommand(command -> command.getFencesList().stream()
+                                .anyMatch(fence -> fence.getPipelineId() == PipelineIds.MATCH_BY_VERSION))
+                        .and(envelope -> envelope.destination()
+                                .equals(pipeline.getFirst().getHost())));
+        pipeline.get(1).restartProcess();
+        cluster.waitUntil(() -> sealedFence.getMatchCount() > 0);
+        cluster.runFor(Duration.ofMillis(300));
+        lateAnswer.removeRule();
+        cluster.runFor(Duration.ofMillis(100));
+        sealedFence.removeRule();
+        runForSeconds(10);
+
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
+    @Test
+    void waitsWithAlertIfEveryMemberOfARestoredChunkIsDestroyed() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 6));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        writerClient.crashProcess();
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        replaceDisks(pipeline);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        client = cluster.createClient();
+        assertThat(getStatus().getAlertsList())
+                .anyMatch(alert -> alert.getCause().contains("No pipeline member"));
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        assertThat(client.readFile(PATH)).isEmpty();
     }
 
     /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
@@ -386,7 +510,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure("A restore can miss a short packet between two damaged ones of a sealed replica")
     void findsShortPacketBetweenTwoDamagedOnes() throws IOException {
         startRecording(1);
         flushBytes(30_000);
@@ -403,6 +526,7 @@ class RestoreTest {
         runForSeconds(60);
 
         assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
 
     @ParameterizedTest
