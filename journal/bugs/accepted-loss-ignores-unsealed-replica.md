@@ -6,6 +6,17 @@ restarted. The file closed at 10,000 bytes, although a running server's unsealed
 **Cause.** By reading, the restart begins a new sealed query. The recovery adds the unsealed replicas only once that query is complete, and it awaits
 the dead server. The command does not wait for a dead server.
 
-**Still open.** No fix was tried. `RestoredChunks.needsPipeline` could require only the answers of responsive servers.
+Reading the code gave four more ways to the same cut, and the simulator showed the first three:
 
-**Test.** `RestoreTest.acceptedLossCountsUnsealedReplicaBesideHungSealedHolder`, an expected failure.
+- No sealed holder had answered, because the only one was dead or destroyed. The file closed at length 0.
+- A silent sealed holder outside the pipeline was no longer awaited once the recovery had turned to the pipeline.
+- A late "absent" for the pipeline's fence counted as the answer to a new sealed query of the same version.
+- The command decided from the queries of the last step, although a report could have arrived since.
+
+**Fix.** The recovery asks the pipeline once the responsive sealed holders have answered, and goes on awaiting the others. A fence result repeats the
+command's pipeline id. The command updates the queries before it decides.
+
+**Cost.** A fence result has one more field. A late answer of a chunk server of 0.2.0 can still go to the wrong query.
+
+**Tests.** `RestoreTest.acceptedLossCountsUnsealedReplicaBesideHungSealedHolder`, `acceptedLossCountsUnsealedReplicasIfTheOnlySealedHolderFails`,
+`acceptedLossWaitsForSilentSealedHolderOutsideThePipeline` and `lateAnswerAboutThePipelineDoesNotReplaceASealedOne`.

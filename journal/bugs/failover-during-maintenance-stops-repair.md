@@ -10,4 +10,7 @@ dead. `view_incomplete` named only the servers whose timeout was running, so the
 **What stays open.** Repair waits until the domain returns, the maintenance ends, or an operator runs `declare-dead`. A leader that repaired without those reports
 would break P6. One that declared the domain dead by itself would copy a whole rack, which the maintenance exists to prevent.
 
+Copying only the chunks that have no replica in the domain is no way out. P6 forbids copies as well as deletes, and locations are not logged, so a new
+leader cannot tell which chunks those are: a chunk with one reported replica may have two more in the domain. Within P6 no fix is possible.
+
 **Tests.** `MaintenanceTest.reportsIncompleteViewAfterFailoverDuringMaintenance`, and the expected failure `repairsAfterFailoverDuringMaintenance`.

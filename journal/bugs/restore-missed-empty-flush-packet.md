@@ -11,8 +11,19 @@ further block.
 
 **Cost.** None. The index format is unchanged.
 
-**Limit.** The flush is still missed if a pipeline failure made the empty packet the first of the next chunk and no later flush follows in the backup's
-chunks, or if an index of 0.2.0 has an entry for it. The restore keeps the bytes on disk. A chunk that has only that packet is sealed empty and
-deleted, so no replica records the flush. The expected failure `RestoreTest.keepsFlushThatAnEmptyPacketMarkedInTheNextChunk` shows it.
-
 **Test.** `RestoreTest.keepsFlushThatAnEmptyPacketMarked`.
+
+## The empty packet is the first of the next chunk
+
+A pipeline failure causes that. A chunk that has only that packet is sealed empty and deleted, so no replica records the flush. If the writer had sealed
+the previous chunk before the flush, the log did not record it either, and every backup before the next seal missed it.
+
+**Fix.** A writer logs a flush point that equals its sealed length, with a `SealChunks` edit that has no seal.
+
+**Cost.** One more edit, in that case only. The flush does not wait for it.
+
+**Test.** `RestoreTest.writerLogsFlushThatAnEmptyPacketMarkedInTheNextChunk`.
+
+**Still open.** A backup from before that edit misses the flush (`keepsFlushThatAnEmptyPacketMarkedInTheNextChunk`, an expected failure). The restore keeps
+the bytes on disk. Awaiting the edit would make a flush depend on the leader. Resending the last byte would give two chunks different packet boundaries,
+which copies between overlapping chunks rely on. A flush is also missed if an index of 0.2.0 has an entry for its empty packet.

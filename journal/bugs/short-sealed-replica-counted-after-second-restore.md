@@ -13,6 +13,24 @@ Taking the shortest replica instead would drop acknowledged bytes if that one wa
 
 **Tests.** `RestoreTest.secondRestoreCopiesAFlushThatOneSealedReplicaHolds` and `shortSealedReplicaDoesNotCountAfterSecondRestore`.
 
-**Still open.** A short replica that no recovery asks still counts: its server is absent during the second restore
-(`shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore`, an expected failure), or, by reading, the later backup lists its chunk as sealed.
-Not tried: a length in the reports of sealed replicas, which changes the catalog of both stores and the full reports.
+## A short replica that no recovery asks
+
+It still counted if its server was absent during the second restore, or if the later backup listed its chunk as sealed.
+
+**Fix.** In each term and on each connection, a chunk server tells the leader the extent of every sealed replica of an earlier generation, newest files
+first (`ExtentReporter`). The leader compares it with the log, and has a short one marked corrupt (`ShortReplicas`). It stores nothing per chunk.
+
+**Cost.** Only after a restore or an accepted loss of metadata, and while replicas from before it remain: up to 16 index reads per second and server
+after each failover or restart. By calculation a pass over 376,000 replicas takes 6.5 hours, and 2,500 servers give the leader 40,000 lookups per second;
+neither was measured. A short replica counts until the pass reaches it, and a chunk server of 0.2.0 makes no pass.
+
+**Rejected.** A length in the full reports changes the catalog of both stores, and slows every failover. A check of only the files that a restore recovered
+misses the backup that lists the chunk as sealed.
+
+**Tests.** `shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore` and `shortSealedReplicaDoesNotCountIfTheBackupListsItsChunkAsSealed`.
+
+## A full server
+
+With three servers of which one is full, the recovery waits for its copy. That is intended: the close would show bytes that only two servers hold, and such
+a cluster acknowledges no flush either. `recovery_waits_for_copy` says so. Free space ends the wait, and so does `accept-data-loss`, without a loss
+(`secondRestoreReportsThatItsCopyWaitsForAFullServer`).

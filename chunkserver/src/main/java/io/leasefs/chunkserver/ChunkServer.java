@@ -179,6 +179,7 @@ public final class ChunkServer {
                 .setEndpoint(endpoint)
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())
+                .setKeepsDuplicates(true)
                 .build();
         var commandProcessor =
                 new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService, grants);

@@ -133,7 +133,7 @@ public final class ReportService {
         forEachConnection(connection -> connection.queueHeartbeat(activity));
     }
 
-    private void forEachConnection(Consumer<ReportConnection> action) {
+    void forEachConnection(Consumer<ReportConnection> action) {
         for (MetadataPeer peer : peersByAddress.values()) {
             if (peer.connection != null) {
                 action.accept(peer.connection);

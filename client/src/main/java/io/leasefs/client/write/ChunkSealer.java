@@ -3,6 +3,7 @@ package io.leasefs.client.write;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.leasefs.client.runtime.Backoff;
+import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.SealChunks;
@@ -18,6 +19,8 @@ final class ChunkSealer {
     private final SendWindow window;
     private final WriterChunk.Listener listener;
     private final Backoff backoff;
+    private long sealedLength;
+    private long loggedFlushPoint;
     private boolean isBusy;
 
     ChunkSealer(
@@ -34,10 +37,15 @@ final class ChunkSealer {
         return isBusy;
     }
 
-    /** Seals whatever may be sealed, unless an edit is in flight. */
+    /**
+     * Seals whatever may be sealed, unless an edit is in flight. It also logs a flush point at the end of the sealed chunks,
+     * because only an empty packet in the next chunk marks it, and that chunk may be sealed empty and deleted.
+     */
     void sealChunks() {
         List<WriterChunk> sealableChunks = isBusy ? List.of() : chunks.findSealableChunks(window);
-        if (sealableChunks.isEmpty()) {
+        long flushPoint = window.getFlushedLength();
+        boolean hasUnloggedFlush = flushPoint == sealedLength && flushPoint > loggedFlushPoint;
+        if (isBusy || (sealableChunks.isEmpty() && !hasUnloggedFlush)) {
             return;
         }
         isBusy = true;
@@ -46,6 +54,11 @@ final class ChunkSealer {
                 group.metadata.applyLeaseEdit(lease.session(), edit, false),
                 result -> {
                     chunks.getChunks().removeAll(sealableChunks);
+                    sealedLength = edit.getSealChunks().getSealsList().stream()
+                            .filter(seal -> seal.getStartOffset() < seal.getEndOffset())
+                            .mapToLong(ChunkSeal::getEndOffset)
+                            .reduce(sealedLength, Math::max);
+                    loggedFlushPoint = flushPoint;
                     backoff.reset();
                     becomeIdle();
                 },

@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
     private final UnknownReplicas unknownReplicas;
+    private final ShortReplicas shortReplicas;
     private final WorkQueue<ChunkId> changedChunks;
     private final PacedWork queueVisits;
     private final PacedWork deletedFileVisits;
@@ -62,6 +64,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         deletes = new PendingDeletes(scope);
         rebalancer = new Rebalancer(scope, copies, deletes);
         unknownReplicas = new UnknownReplicas(scope, deletes);
+        shortReplicas = new ShortReplicas(scope);
         var copyPlanner = new CopyPlanner(
                 scope, isViewComplete, queue, deletes, copies, () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
         reconciler =
@@ -122,6 +125,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         markChanged(chunkId);
     }
 
+    public void onSealedExtents(ReportStream stream, List<ReplicaReport> reports) {
+        shortReplicas.checkExtents(stream, reports);
+    }
+
     /** Reports a chunk that the log has just sealed, cut or deleted. */
     public void onChunkChanged(ChunkId chunkId) {
         if (isViewComplete.getAsBoolean()) {
@@ -158,6 +165,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
 
     public void runPeriodicWork() {
         deletes.expireDeletes();
+        shortReplicas.retryChecks();
         if (!isViewComplete.getAsBoolean()) {
             return;
         }

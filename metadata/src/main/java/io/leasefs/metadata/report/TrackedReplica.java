@@ -23,9 +23,11 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
         return report.getIsDuplicate();
     }
 
-    /** Returns whether the report shows that its server keeps duplicates. One of release 0.2.0 lets a copy replace the replica. */
+    /** Returns whether its server keeps duplicates, which a slice does not show. One of release 0.2.0 lets a copy replace the replica. */
     public boolean isKeptWhenDisplaced() {
-        return report.hasDuplicates() || isDuplicate();
+        return report.hasDuplicates()
+                || isDuplicate()
+                || stream.getServer().getHello().getKeepsDuplicates();
     }
 
     /** Returns whether the replica had packets when it was reported. */

@@ -305,6 +305,7 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onFenceResults(ReportStream stream, FenceResults results) {
+        repair.onSealedExtents(stream, results.getSealedExtentsList());
         recoveries.onFenceResults(stream, results);
         delayedDeletes.onFenceResults(results);
     }

@@ -461,6 +461,27 @@ class RestoreTest {
         assertThat(client.readFile(PATH)).isEmpty();
     }
 
+    @Test
+    @ExpectedFailure(
+            "A restored chunk whose replicas are all destroyed counts as deleted if one of its members answers")
+    void waitsIfEveryHolderOfAMovedChunkIsDestroyed() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        client = cluster.createClient();
+        replaceHolders(chunkId);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(chunkId);
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        replaceDisks(holders);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+    }
+
     /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
     private OpenChunkBackup sealOnTheHeadAlone(int packetCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
@@ -543,6 +564,30 @@ class RestoreTest {
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondRestoreReportsThatItsCopyWaitsForAFullServer(boolean isLossAccepted) throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
+        SimulatedDisk disk = ScenarioFixture.getDisk(chunk.pipeline().getLast());
+        disk.setCapacityBytes(
+                disk.listFileSizes().values().stream().mapToLong(size -> size).sum() + 100_000);
+        runForSeconds(5);
+
+        cluster.restoreBackup(chunk.backup());
+        runForSeconds(30);
+        client = cluster.createClient();
+        assertThat(getStatus().getAlertsList())
+                .anyMatch(alert -> alert.getCause().contains("free space"));
+        if (isLossAccepted) {
+            runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        } else {
+            disk.setCapacityBytes(1L << 40);
+        }
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
     @Test
     void shortSealedReplicaDoesNotCountAfterSecondRestore() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 12));
@@ -554,7 +599,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure("A short sealed replica counts as whole if its server is absent during a second restore")
     void shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
         OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
@@ -570,6 +614,62 @@ class RestoreTest {
         shortHolders.forEach(SimulatedNode::startProcess);
 
         assertThreeHoldersStoreTheLastBytes();
+    }
+
+    /** No recovery asks the replicas, because the last backup has the file as closed. */
+    @Test
+    void shortSealedReplicaDoesNotCountIfTheBackupListsItsChunkAsSealed() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString olderBackup = cluster.takeBackup();
+        SimulatedChunkServer server = cluster.getPipeline(PATH).getLast();
+        var snapshot = ScenarioFixture.getDisk(server).takeSnapshot();
+        writeBytes(500);
+        areSealsLost = true;
+        runForSeconds(1);
+        writeBytes(40 * CHUNK_BYTES);
+        ByteString newerBackup = closeAndBackUp();
+        int endOffset = (int) cluster.getFile(PATH).extents().getEndOffset(0);
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        server.crashProcess();
+        ScenarioFixture.getDisk(server).restoreSnapshot(snapshot);
+        server.startProcess();
+        restoreBackup(olderBackup);
+        assertThat(client.readFile(PATH)).hasSize(1000);
+
+        restoreBackup(newerBackup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFullyReplicated(PATH)).isTrue();
+        assertThat(ScenarioFixture.findStoredBytes(
+                        server, Arrays.copyOfRange(writtenBytes, endOffset - PATTERN_BYTES, endOffset)))
+                .isPresent();
+    }
+
+    /** The holders of the lost append's chunk are the only servers that can take a copy of the new append's. */
+    @Test
+    void copiesChunkToTheHolderOfAnUnknownReplica() throws IOException {
+        LostAppend lost = appendAfterRestoreWithOfflineDisks(0);
+        ByteString newBackup = closeAndBackUp();
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        server.crashProcess();
+        server.getDisks().get(1).setFailed(true);
+        lost.disks().forEach(disk -> disk.setFailed(false));
+        server.startProcess();
+        runForSeconds(10);
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+
+        runForSeconds(10 * SETTINGS.deadServerTimeout().toSeconds());
+
+        assertThat(ScenarioFixture.findStoredBytes(
+                        server, Arrays.copyOfRange(writtenBytes, 1000, 1000 + PATTERN_BYTES)))
+                .isPresent();
+        server.getDisks().get(1).setFailed(false);
+        restoreBackup(lost.backup());
+        assertThat(client.readFile(PATH)).isEqualTo(lost.bytes().toByteArray());
+        restoreBackup(newBackup);
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
     }
 
     @Test
@@ -615,14 +715,10 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure("A restore misses a flush whose empty packet is the first of its chunk")
+    @ExpectedFailure(
+            "A backup misses a flush whose empty packet is the first of its chunk, until the writer has logged it")
     void keepsFlushThatAnEmptyPacketMarkedInTheNextChunk() throws IOException {
-        startCluster(1, OPTIONS);
-        writerClient = cluster.createClient(config -> config.withClientBufferBytes(1));
-        writer = writerClient.createFile(PATH);
-        writeBytes(1000);
-        writerClient.writeFile("/other", cluster.generateBytes(1000));
-        cluster.getPipeline(PATH).getFirst().restartProcess();
+        breakPipelineAfterUnflushedBytes();
         writer.flushBytes();
         ByteString backup = cluster.takeBackup();
         closeAndBackUp();
@@ -630,6 +726,29 @@ class RestoreTest {
         restoreBackup(backup);
 
         assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void writerLogsFlushThatAnEmptyPacketMarkedInTheNextChunk() throws IOException {
+        breakPipelineAfterUnflushedBytes();
+        cluster.waitUntil(() -> cluster.getFile(PATH).extents().getLength() == writtenBytes.length);
+        writer.flushBytes();
+        cluster.runFor(Duration.ofMillis(100));
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    private void breakPipelineAfterUnflushedBytes() throws IOException {
+        startCluster(1, OPTIONS);
+        writerClient = cluster.createClient(config -> config.withClientBufferBytes(1));
+        writer = writerClient.createFile(PATH);
+        writeBytes(1000);
+        writerClient.writeFile("/other", cluster.generateBytes(1000));
+        cluster.getPipeline(PATH).getFirst().restartProcess();
     }
 
     @Test
