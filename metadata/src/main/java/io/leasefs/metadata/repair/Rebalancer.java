@@ -79,10 +79,14 @@ final class Rebalancer {
             return;
         }
         computeBalances();
+        boolean isClusterAvailable = areAllMembersAvailable();
         List<ServerBalance> targets = listTargets();
         if (!targets.isEmpty() && cursor.getPassCount() <= lastActivePassCount + 1) {
             startMoves(targets);
-        } else if (movesByChunk.isEmpty() && areAllMembersLive()) {
+            if (!isClusterAvailable) {
+                lastActivePassCount = cursor.getPassCount();
+            }
+        } else if (movesByChunk.isEmpty() && isClusterAvailable) {
             isFinishInFlight = true;
             scope.proposeEdit(Edit.newBuilder().setRebalanceBytesPerSecond(0), _ -> isFinishInFlight = false);
         } else {
@@ -108,11 +112,14 @@ final class Rebalancer {
         return scope.state().getMaintenance().getRebalanceBytesPerSecond();
     }
 
-    private boolean areAllMembersLive() {
+    /** A pass shows that nothing can move only if no server or disk that is expected to return was absent during it. */
+    private boolean areAllMembersAvailable() {
         return balancesByServer.size()
-                == scope.state().getChunkServers().getServers().stream()
-                        .filter(ChunkServerTable::isInService)
-                        .count();
+                        == scope.state().getChunkServers().getServers().stream()
+                                .filter(ChunkServerTable::isInService)
+                                .count()
+                && balancesByServer.keySet().stream()
+                        .noneMatch(scope.directory().getOfflineDisks()::hasOfflineDisk);
     }
 
     private void computeBalances() {

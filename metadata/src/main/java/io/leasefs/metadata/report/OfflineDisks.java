@@ -51,7 +51,8 @@ public final class OfflineDisks {
         abandonedServers.addAll(chunkDigestsByServer.keySet());
     }
 
-    boolean hasOfflineDisk(ServerState server) {
+    /** Returns whether a disk of {@code server} has been offline for less than the timeout. */
+    public boolean hasOfflineDisk(ServerState server) {
         return chunkDigestsByServer.containsKey(server);
     }
 

@@ -76,6 +76,43 @@ class RebalanceTest extends ScenarioFixture {
         assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
     }
 
+    /** While the new server is absent, the other racks have targets, but no replica may move there. */
+    @Test
+    void passWithoutTheTargetDoesNotEndTheRebalance() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 5).withLayout(1, 3));
+        closedFile = writeFile("/closed", CHUNK_COUNT * CHUNK_BYTES);
+        SimulatedChunkServer newServer = cluster.addChunkServer("rack-3");
+        newServer.startProcess();
+        runForSeconds(2);
+        setRebalanceRate(CHUNK_BYTES);
+
+        for (int restartIndex = 0; restartIndex < 8; restartIndex++) {
+            newServer.crashProcess();
+            cluster.runFor(Duration.ofMillis(4000 + 50 * restartIndex));
+            newServer.startProcess();
+            runForSeconds(1);
+        }
+
+        waitForEndOfRebalance();
+        assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(28);
+    }
+
+    @Test
+    void waitsForOfflineDiskOfTheTarget() throws IOException {
+        SimulatedChunkServer newServer = addServerToThreeRacks("rack-4");
+        setRebalanceRate(4L * CHUNK_BYTES);
+        waitUntil(() -> newServer.getReportedReplicas().size() > 5, 10);
+
+        getDisk(newServer).setFailed(true);
+        runForSeconds(6);
+        assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isTrue();
+        getDisk(newServer).setFailed(false);
+        waitForReplication("/closed");
+
+        waitForEndOfRebalance();
+        assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
+    }
+
     @Test
     void keepsThreeReplicasWhenDeletesOfDeposedLeaderArriveLate() throws IOException {
         addServerToThreeRacks("rack-4");

@@ -1,0 +1,12 @@
+# A restart of a chunk server ended a rebalance early
+
+**Found by** an independent, model-run test of the operator's tools. `rebalance --wait` exited with 0 while the new server had 7 of its 97 replicas.
+
+**Cause.** A rebalance ends after a pass over the chunks that moves nothing. A pass that ran while the only useful target was absent counted, if that server
+had returned by its end. A target whose only disk was offline had no space, which ended the rebalance at once.
+
+**Fix.** A pass counts only if every server and disk was available throughout.
+
+**Cost.** A rebalance ends up to `dead.server.timeout` later after a disk has failed.
+
+**Tests.** `RebalanceTest.passWithoutTheTargetDoesNotEndTheRebalance` and `waitsForOfflineDiskOfTheTarget`.
