@@ -87,10 +87,11 @@ final class ExtentReporter {
             isListed = page.size() < LISTED_REPLICAS_PER_STEP;
             lastListedChunkId = isListed ? null : page.getLast().getChunkId();
         }
-        while (isListed && runningReadCount < MAX_READS_PER_STEP && !replicas.isEmpty()) {
+        for (int count = runningReadCount; isListed && count < MAX_READS_PER_STEP && !replicas.isEmpty(); ) {
             SealedReplica replica = replicas.removeLast();
             if (!replica.isCorrupt() && replica.equals(table.findReplica(replica.getChunkId()))) {
                 readExtent(replica);
+                count++;
             }
         }
     }

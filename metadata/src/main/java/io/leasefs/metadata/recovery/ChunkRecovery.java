@@ -50,6 +50,7 @@ final class ChunkRecovery {
     private @Nullable ChunkRecovery sealedQuery;
 
     private long sealedEndOffset;
+    private boolean hasLostSealedReplicas;
 
     ChunkRecovery(LeaderScope scope, long fileId, long version, AddChunk chunk) {
         this.scope = scope;
@@ -118,7 +119,7 @@ final class ChunkRecovery {
                 && (findProbeOffset().isPresent()
                         || streamSealedHolders()
                                 .anyMatch(member -> (!hasCurrentAnswer(member)
-                                                || (member.hasReadError()
+                                                || ((member.hasReadError() || !member.hasAnswered())
                                                         && scope.getNanos() - member.fenceNanos
                                                                 >= SEALED_QUERY_RETRY_NANOS))
                                         && scope.directory().findResponsiveStream(member.storageId) != null));
@@ -175,11 +176,17 @@ final class ChunkRecovery {
         return isSealedQuery() || sealedQuery != null;
     }
 
+    /** Records that no sealed replica is reported. The answers say nothing about one that returns, so it needs a new query. */
+    void recordLossOfSealedReplicas() {
+        Objects.requireNonNullElse(sealedQuery, this).hasLostSealedReplicas = true;
+    }
+
     boolean isSealedQueryOf(long sealedVersion, List<ReportStream> holders) {
         if (sealedQuery != null) {
             return sealedQuery.isSealedQueryOf(sealedVersion, holders);
         }
         return isSealedQuery()
+                && !hasLostSealedReplicas
                 && version == sealedVersion
                 && members.stream()
                         .map(member -> member.storageId)

@@ -78,6 +78,9 @@ final class RestoredChunks {
                 || (current.hasSealedQuery() && !current.isSealedQuery() && current.getVersion() < pipelineVersion)) {
             current = current.repeatSealedQuery();
         }
+        if (sealedVersion.isEmpty()) {
+            current.recordLossOfSealedReplicas();
+        }
         return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;
     }
 

@@ -399,6 +399,26 @@ class RestoreTest {
         assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
     }
 
+    @Test
+    void acceptedLossCountsSealedReplicaOnADiskThatHasReturned() throws IOException {
+        OpenChunkBackup chunk = sealOnTheHeadAlone(3);
+        chunk.pipeline().forEach(server -> flipBit(server, 2000));
+        restoreWithDamagedUnsealedReplicas(chunk, 1000);
+        runForSeconds(8);
+        SimulatedChunkServer head = chunk.pipeline().getFirst();
+        ScenarioFixture.getDisk(head).setFailed(true);
+        cluster.waitUntil(() -> head.getReportedReplicas().isEmpty(), Duration.ofMinutes(5));
+        runForSeconds(2);
+        ScenarioFixture.getDisk(head).setFailed(false);
+        cluster.waitUntil(() -> !head.getReportedReplicas().isEmpty(), Duration.ofMinutes(5));
+        runForSeconds(1);
+
+        client = cluster.createClient();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(2000);
+    }
+
     /** The head's answer to a pipeline fence arrives after a restart of another member has started a new sealed query. */
     @Test
     void lateAnswerAboutThePipelineDoesNotReplaceASealedOne() throws IOException {
