@@ -990,6 +990,75 @@ class RestoreTest {
         }
     }
 
+    /** Whatever failed meanwhile, the file keeps each packet up to the first that no running server has intact. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsTheIntactPrefixOfDamagedReplicasThroughFaults(long seed) throws IOException {
+        startCluster(seed, OPTIONS.withServerCounts(1, 3));
+        SplittableRandom random = cluster.getScheduler().getRandom();
+        writer = writerClient.createFile(PATH);
+        List<Integer> offsets = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            offsets.add(writtenBytes.length);
+            flushBytes((int) cluster.getScheduler().drawLogUniform(PATTERN_BYTES, 10_000));
+        }
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        List<SimulatedChunkServer> unsealedHolders = pipeline.subList(random.nextInt(1, 4), 3);
+        unsealedHolders.forEach(SimulatedNode::crashProcess);
+        closeAndBackUp();
+        List<SimulatedChunkServer> survivors = new ArrayList<>(pipeline);
+        SimulatedChunkServer deadServer = random.nextBoolean() ? survivors.remove(random.nextInt(3)) : null;
+        int expectedLength = writtenBytes.length;
+        for (int offset : offsets) {
+            List<SimulatedChunkServer> damagedServers =
+                    pipeline.stream().filter(_ -> random.nextBoolean()).toList();
+            damagedServers.forEach(server -> flipBit(server, offset));
+            if (damagedServers.containsAll(survivors)) {
+                expectedLength = Math.min(expectedLength, offset);
+            }
+        }
+
+        cluster.restoreBackup(backup);
+        unsealedHolders.forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> !cluster.getCommittedState().getMaintenance().getNeedsGeneration());
+        for (int step = 0; step < 6; step++) {
+            cluster.runFor(Duration.ofMillis(random.nextInt(3000)));
+            SimulatedChunkServer server = cluster.getScheduler().drawElement(pipeline);
+            Duration duration = Duration.ofMillis(random.nextInt(6000));
+            switch (random.nextInt(3)) {
+                case 0 -> {
+                    server.crashProcess();
+                    cluster.runFor(duration);
+                    server.startProcess();
+                }
+                case 1 -> {
+                    server.pauseProcess();
+                    cluster.runFor(duration);
+                    server.resumeProcess();
+                }
+                default -> {
+                    ScenarioFixture.getDisk(server).setFailed(true);
+                    cluster.runFor(duration);
+                    ScenarioFixture.getDisk(server).setFailed(false);
+                }
+            }
+        }
+        runForSeconds(120);
+        if (deadServer != null && !cluster.isFileClosed(PATH)) {
+            deadServer.pauseProcess();
+            runForSeconds(3 * SETTINGS.deadServerTimeout().toSeconds());
+        }
+        client = cluster.createClient();
+        if (!cluster.isFileClosed(PATH)) {
+            runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        }
+
+        byte[] bytes = client.readFile(PATH);
+        assertThat(bytes.length).isGreaterThanOrEqualTo(expectedLength);
+        assertThat(bytes).isEqualTo(Arrays.copyOf(writtenBytes, bytes.length));
+    }
+
     private record Backup(ByteString image, int chunkCount) {}
 
     /** {@code backup} lists a file with {@code bytes}, whose replicas are on {@code disks}. */
