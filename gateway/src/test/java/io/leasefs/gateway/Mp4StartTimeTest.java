@@ -1,13 +1,12 @@
 package io.leasefs.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,23 +29,34 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
         assertThat(decodeFrames(directory, path + "?follow&start=end")).isEqualTo(frames.subList(50, 75));
     }
 
-    @Test
-    @ExpectedFailure("?follow&start omits the audio whose own moof box precedes that of the first video fragment")
-    void startsWithAudioOfEarlierMoofBox(@TempDir Path directory) throws Exception {
-        String path = "/audio-first.mp4";
+    @ParameterizedTest
+    @CsvSource({
+        "/audio-first.mp4, -map 0:a -map 0:v, +separate_moof+frag_keyframe",
+        "/video-first.mp4, -map 0:v -map 0:a, +separate_moof+frag_keyframe",
+        "/long.mp4, -map 0:v -map 0:a, +frag_keyframe -min_frag_duration 1500000",
+        "/long-audio-first.mp4, -map 0:a -map 0:v, +separate_moof+frag_keyframe -min_frag_duration 1500000",
+        "/long-video-first.mp4, -map 0:v -map 0:a, +separate_moof+frag_keyframe -min_frag_duration 1500000",
+        "/short-audio-first.mp4, -map 0:a -map 0:v, +separate_moof -frag_duration 750000"
+    })
+    void startsAllTracksAtLastKeyFrame(String path, String tracks, String options, @TempDir Path directory)
+            throws Exception {
         gateway.putFile(
                 path,
                 Clips.encodeClip(
-                        3,
-                        " -map 0:a -map 0:v" + Clips.H264_AND_AAC
-                                + " -f mp4 -movflags default_base_moof+empty_moov+frag_keyframe+separate_moof"));
-        Path clip = Files.write(
-                directory.resolve("clip.mp4"),
-                gateway.getPath(path + "?follow&start=1.5").body());
-        Path wholeClip = Files.write(
-                directory.resolve("whole.mp4"), gateway.getPath(path).body());
+                        4,
+                        " " + tracks + Clips.H264_AND_AAC + " -f mp4 -movflags default_base_moof+empty_moov"
+                                + options));
+        List<String> frames = decodeFrames(directory, path);
+        Path clip = directory.resolve("clip.mp4");
+        int audioBytesPerSecond = countAudioBytes(clip) / 4;
 
-        assertThat(countAudioBytes(clip)).isGreaterThan(countAudioBytes(wholeClip) / 2);
+        for (int second = 0; second < 4; second++) {
+            assertThat(decodeFrames(directory, path + "?follow&start=" + (second + 0.5)))
+                    .isEqualTo(frames.subList(25 * second, 100));
+            assertThat(countAudioBytes(clip))
+                    .as("audio from second %d", second)
+                    .isCloseTo((4 - second) * audioBytesPerSecond, within(audioBytesPerSecond / 5));
+        }
     }
 
     private static int countAudioBytes(Path clip) throws Exception {

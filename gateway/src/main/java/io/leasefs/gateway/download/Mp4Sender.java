@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.gateway.mp4.Mp4Index;
 import io.leasefs.gateway.mp4.Mp4Indexer;
+import io.leasefs.gateway.mp4.Mp4Start;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -78,7 +81,7 @@ final class Mp4Sender {
                 validators.withEntityTag("\"%x-%x-indexed\"".formatted(input.getFileId(), length)),
                 (startOffset, endOffset) -> {
                     input.setExpectedEndOffset(Math.max(0, endOffset - sidx.limit()));
-                    return new SplicedFile(input, headerLength, sidx, headerLength, startOffset);
+                    return new SplicedFile(input, List.of(new Splice(headerLength, sidx, headerLength)), startOffset);
                 });
     }
 
@@ -90,15 +93,16 @@ final class Mp4Sender {
                                 HttpStatus.BAD_REQUEST_400,
                                 "query parameter \"start\" requires a fragmented MP4 with default_base_moof and a flushed header"));
         if (!new RequestConditions(exchange).trySendNotModified(Validators.NONE)) {
-            long startOffset = index.findOffset(startSeconds);
-            ByteString headerEnd = startOffset == index.getHeaderLength() ? ByteString.EMPTY : index.getEmptiedMovie();
-            ByteString fragmentStart = index.readTrimmedFragment(startSeconds, input::read);
-            var content = new SplicedFile(
-                    input,
-                    index.getHeaderLength() - headerEnd.size(),
-                    headerEnd.concat(fragmentStart).asReadOnlyByteBuffer(),
-                    startOffset + fragmentStart.size(),
-                    0);
+            Mp4Start start = Mp4Start.findStart(index, startSeconds, input::read);
+            ByteString headerEnd =
+                    start.offset() == index.getHeaderLength() ? ByteString.EMPTY : index.getEmptiedMovie();
+            var splices = new ArrayList<Splice>();
+            splices.add(new Splice(
+                    index.getHeaderLength() - headerEnd.size(), headerEnd.asReadOnlyByteBuffer(), start.offset()));
+            start.trimmedBoxes()
+                    .forEach((offset, box) ->
+                            splices.add(new Splice(offset, box.asReadOnlyByteBuffer(), offset + box.size())));
+            var content = new SplicedFile(input, splices, 0);
             followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
         }
     }
@@ -113,43 +117,49 @@ final class Mp4Sender {
         exchange.sendEmptyResponse(HttpStatus.TEMPORARY_REDIRECT_307);
     }
 
-    /** A file's first {@code headerLength} bytes, then {@code insertion}, then the file from {@code resumeOffset} on. */
+    /** {@code insertion} replaces the bytes of a file from {@code startOffset} up to {@code endOffset}. */
+    private record Splice(long startOffset, ByteBuffer insertion, long endOffset) {}
+
+    /** A file with {@code splices}, which are in ascending order and do not overlap. */
     private static final class SplicedFile implements HttpExchange.BodySource {
         private final LeaseFsInputStream input;
-        private final long headerLength;
-        private final ByteBuffer insertion;
-        private final long resumeOffset;
+        private final List<Splice> splices;
         private long position;
 
-        SplicedFile(
-                LeaseFsInputStream input, long headerLength, ByteBuffer insertion, long resumeOffset, long position) {
+        SplicedFile(LeaseFsInputStream input, List<Splice> splices, long position) {
             this.input = input;
-            this.headerLength = headerLength;
-            this.insertion = insertion;
-            this.resumeOffset = resumeOffset;
+            this.splices = splices;
             this.position = position;
         }
 
         @Override
         public int readBytes(ByteBuffer target) throws IOException {
-            long insertionOffset = position - headerLength;
-            int byteCount;
-            if (insertionOffset < 0) {
-                byteCount = input.read(
-                        position,
-                        target.limit(target.position() + (int) Math.min(target.remaining(), -insertionOffset)));
-            } else if (insertionOffset < insertion.limit()) {
-                byteCount = Math.min(target.remaining(), insertion.limit() - (int) insertionOffset);
-                target.put(insertion.slice((int) insertionOffset, byteCount));
-            } else {
-                long fileOffset = resumeOffset + insertionOffset - insertion.limit();
-                if (input.getPosition() != fileOffset) {
-                    input.seek(fileOffset);
-                }
-                byteCount = input.read(target);
-            }
+            int byteCount = readAtPosition(target);
             position += Math.max(0, byteCount);
             return byteCount;
+        }
+
+        private int readAtPosition(ByteBuffer target) throws IOException {
+            long fileOffset = position;
+            for (Splice splice : splices) {
+                long insertionOffset = fileOffset - splice.startOffset();
+                if (insertionOffset < 0) {
+                    return input.read(
+                            fileOffset,
+                            target.limit(target.position() + (int) Math.min(target.remaining(), -insertionOffset)));
+                }
+                ByteBuffer insertion = splice.insertion();
+                if (insertionOffset < insertion.limit()) {
+                    int byteCount = Math.min(target.remaining(), insertion.limit() - (int) insertionOffset);
+                    target.put(insertion.slice((int) insertionOffset, byteCount));
+                    return byteCount;
+                }
+                fileOffset = splice.endOffset() + insertionOffset - insertion.limit();
+            }
+            if (input.getPosition() != fileOffset) {
+                input.seek(fileOffset);
+            }
+            return input.read(target);
         }
     }
 }

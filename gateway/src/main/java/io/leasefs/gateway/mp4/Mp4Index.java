@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import io.leasefs.gateway.mp4.Mp4Track.Samples;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -59,33 +57,6 @@ public final class Mp4Index {
                 .filter(samples -> samples.hasKeyFrameUntil(seconds * track.timescale()))
                 .mapToLong(Samples::fragmentOffset)
                 .reduce(headerLength, Math::max);
-    }
-
-    /**
-     * Returns the bytes that replace as many at {@link #findOffset}, so that the video starts with its last key frame at or
-     * before {@code seconds}. They are empty if the fragment starts with a key frame, or if the whole file is selected.
-     */
-    public ByteString readTrimmedFragment(double seconds, Mp4Indexer.FileReader file) throws IOException {
-        Mp4Track track = tracks.getFirst();
-        long offset = findOffset(seconds);
-        if (offset == headerLength
-                || listSamples(track).stream()
-                        .anyMatch(samples -> samples.fragmentOffset() == offset && samples.startsWithKeyFrame())) {
-            return ByteString.EMPTY;
-        }
-        try {
-            ByteBuffer headerBytes = ByteBuffer.allocate(Mp4Boxes.MAX_HEADER_BYTES);
-            file.readBytes(offset, headerBytes);
-            // The scan has checked the size of this box.
-            ByteBuffer box = ByteBuffer.allocate(
-                    (int) Mp4Boxes.parseHeader(headerBytes.flip()).boxBytes());
-            file.readBytes(offset, box);
-            track.removeLeadingSamples(Mp4Boxes.getChild(box.flip(), "moof"), seconds * track.timescale());
-            return ByteString.copyFrom(box);
-        } catch (UnindexableException _) {
-            // A malformed fragment is sent as it is stored.
-            return ByteString.EMPTY;
-        }
     }
 
     /**
@@ -160,7 +131,7 @@ public final class Mp4Index {
         return times;
     }
 
-    private List<Samples> listSamples(Mp4Track track) {
+    List<Samples> listSamples(Mp4Track track) {
         return fragments.stream()
                 .flatMap(fragment -> fragment.samples().stream())
                 .filter(samples -> samples.trackId() == track.id())

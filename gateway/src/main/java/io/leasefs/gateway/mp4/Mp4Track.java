@@ -6,6 +6,7 @@ import static io.leasefs.gateway.mp4.Mp4Boxes.getUnsignedInt;
 import static io.leasefs.gateway.mp4.Mp4Boxes.hasLongFields;
 import static io.leasefs.gateway.mp4.Mp4Boxes.listChildren;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
     private static final List<String> SAMPLE_TABLE_TYPES =
             List.of("stts", "ctts", "stss", "stsc", "stsz", "stco", "co64");
     private static final int MAX_TRACK_COUNT = 16;
+    private static final int MAX_EXAMINED_SAMPLE_COUNT = 100_000;
     private static final long VIDEO_HANDLER = 0x76696465;
     private static final long SAMPLE_IS_NOT_SYNC = 0x10000;
 
@@ -139,7 +141,7 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
         if ((sampleFlags & SAMPLE_IS_NOT_SYNC) == 0) {
             return new Samples(id, fragmentOffset, startTime, endTime, true, startTime);
         }
-        List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd);
+        List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd, 1);
         return new Samples(
                 id,
                 fragmentOffset,
@@ -151,13 +153,15 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
 
     /**
      * Removes this track's samples before its last key frame at or before {@code maxTime} from {@code moof}, without changing
-     * any box's size. They remain if they are encrypted, or if no field can hold the key frame's offset or time.
+     * any box's size. They remain if they are encrypted, or if no field can hold the key frame's offset or time. Returns the
+     * time of the first remaining sample, or -1 if {@code moof} lacks this track.
      */
-    void removeLeadingSamples(ByteBuffer moof, double maxTime) throws UnindexableException {
+    @CanIgnoreReturnValue
+    long removeLeadingSamples(ByteBuffer moof, double maxTime) throws UnindexableException {
         for (ByteBuffer traf : listChildren(moof, "traf")) {
             ByteBuffer tfhd = getChild(traf, "tfhd");
             if (getUnsignedInt(tfhd, 4) == id) {
-                List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd).stream()
+                List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd, Integer.MAX_VALUE).stream()
                         .filter(keyFrame -> keyFrame.time() <= maxTime)
                         .toList();
                 if (!keyFrames.isEmpty()
@@ -165,9 +169,10 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
                         && listChildren(traf, "senc").isEmpty()) {
                     removeSamplesBefore(traf, keyFrames.getLast());
                 }
-                return;
+                return getStartTime(traf);
             }
         }
+        return -1;
     }
 
     private static void removeSamplesBefore(ByteBuffer traf, KeyFrame keyFrame) throws UnindexableException {
@@ -196,18 +201,22 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
         trun.get(entryOffset, entries).put(getEntryOffset(trun, 0), entries);
     }
 
-    /** Examines only the first two samples of a run without flags per sample, whose box does not bound its sample count. */
-    private List<KeyFrame> listKeyFrames(ByteBuffer traf, ByteBuffer tfhd) throws UnindexableException {
+    /** Examines at most {@link #MAX_EXAMINED_SAMPLE_COUNT} samples, because a run without fields per sample can declare any count. */
+    private List<KeyFrame> listKeyFrames(ByteBuffer traf, ByteBuffer tfhd, int maxKeyFrameCount)
+            throws UnindexableException {
         long duration = getDefaultDuration(tfhd);
         long size = getOptionalField(tfhd, 8, SAMPLE_DESCRIPTION_INDEX | DEFAULT_DURATION, DEFAULT_SIZE, defaultSize);
         long defaultFlags = getDefaultFlags(tfhd);
         long runStartTime = getStartTime(traf);
         var keyFrames = new ArrayList<KeyFrame>();
+        long remainingSampleCount = MAX_EXAMINED_SAMPLE_COUNT;
         List<ByteBuffer> runs = listChildren(traf, "trun");
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
             ByteBuffer trun = runs.get(runIndex);
-            long sampleCount =
-                    Math.min(getUnsignedInt(trun, 4), countFieldBytes(trun, SAMPLE_FLAGS) == 0 ? 2 : Integer.MAX_VALUE);
+            boolean hasOnlyLeadingKeyFrame =
+                    countFieldBytes(trun, SAMPLE_FLAGS) == 0 && (defaultFlags & SAMPLE_IS_NOT_SYNC) != 0;
+            long sampleCount = Math.min(getUnsignedInt(trun, 4), hasOnlyLeadingKeyFrame ? 1 : remainingSampleCount);
+            remainingSampleCount = Math.max(0, remainingSampleCount - sampleCount);
             long time = runStartTime;
             long dataOffset = 0;
             for (int index = 0; index < sampleCount; index++) {
@@ -218,6 +227,9 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
                 }
                 if ((flags & SAMPLE_IS_NOT_SYNC) == 0) {
                     keyFrames.add(new KeyFrame(time, runIndex, index, dataOffset, flags));
+                    if (keyFrames.size() == maxKeyFrameCount) {
+                        return keyFrames;
+                    }
                 }
                 time += getOptionalField(trun, offset, 0, SAMPLE_DURATION, duration);
                 dataOffset += getOptionalField(trun, offset, SAMPLE_DURATION, SAMPLE_SIZE, size);

@@ -3,6 +3,7 @@ package io.leasefs.gateway.mp4;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -85,6 +86,11 @@ class Mp4IndexerTest {
                 damaged[offset] = (byte) value;
                 findIndex(new Mp4Indexer(), damaged, damaged.length).ifPresent(index -> {
                     assertThat(index.findOffset(1)).isBetween(index.getHeaderLength(), index.getEndOffset());
+                    assertThatCode(() -> Mp4Start.findStart(
+                                    index,
+                                    1.5,
+                                    (start, target) -> target.put(damaged, (int) start, target.remaining())))
+                            .doesNotThrowAnyException();
                     assertThat(index.getEndOffset() + index.encodeSegmentIndex().limit())
                             .isLessThanOrEqualTo(file.length + 76);
                 });
