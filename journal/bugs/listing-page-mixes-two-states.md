@@ -11,18 +11,27 @@ while open. A lookup on the mount never confirmed the name.
 client requests the page again, and resolves the lengths again. A length never decreases, so the first one is a lower bound at the
 second page, and is exact if both are equal. Repeating until all are equal was rejected: with many live files it would not end.
 `getStatus` and `openFile` also confirm the path after a change of the state or time, and the mount confirms the name of an open file.
-The Hadoop adapter lists again if a file was closed while it waited for that file's length.
 
-**Cost.** A page with live files takes two rounds of length queries, each of at most 1 s. A file that grows between them is marked
-as a lower bound, for which Hadoop and S3 call `getStatus`. A lookup of a live file on the mount takes one more request to the leader.
+Hadoop and S3 cannot mark a lower bound. They first resolved each such file afterwards, one after the other, and listed again without a limit
+if one was closed or gone. A length could thus be newer than the names of its page. An independent, model-run test measured 2 to 14 s
+for 300 to 1,000 live files on four shared cores, and 18 s under constant deletes. Both now use `ResolvedListing`: it resolves all lengths
+concurrently between two reads of the page, and accepts them if the entries are the same. For S3, that covers every directory of a recursive page.
 
-**Still open.** Hadoop and S3 cannot mark a lower bound, so the length of such a file is newer than the names of their page.
-An S3 page can thus still show a final length without the next file. Listing again until no file has grown would not end.
+**Cost.** In the Java client, a page with live files takes two rounds of length queries. A file that grows between them is marked
+as a lower bound. Hadoop and S3 read such a page twice, and repeat for up to three rounds or 1 s, whichever is longer, while its entries change.
+A lookup of a live file on the mount takes one more request to the leader.
+
+**Still open,** in Hadoop and S3:
+
+- If the entries change in every round, the last round is returned, and a length can be newer or older than the names. A file that is
+  moved in during the last round and deleted before its length is known has its logged length.
+- The lengths of two growing files are from different moments of the call. An entry that is created and deleted within one round goes unnoticed.
+
+A flush involves only its pipeline, and no server records when it happened relative to an edit or to another file's flush. A reader can thus prove
+that all values held at one moment only by reading each twice without a change, and continuous writers prevent that forever. The alternatives are a listing that fails in every
+busy directory, or one that suspends the flushes of all its files, which would let any reader stall the recordings.
 
 **Tests.** In `ReplacedFileTest`: `pageWithClosedFileIncludesFileCreatedBeforeTheClose`, `pageMarksLengthThatChangesWhileItsNamesAreRead`,
 `statusNeverShowsCloseThatFollowedRename` and `readerNeverShowsCloseThatFollowedRename`. `MountRaceTest.lookupConfirmsNameAfterResolvingOpenFile`.
-In `FileSystemTest`: `listingWithFinalLengthIncludesEntryCreatedBeforeTheClose`, and the expected failure
-`listingWithFlushedLengthIncludesEntryCreatedBeforeTheFlush`.
-
-An independent, model-run test of this fix measured its cost with 300 to 1,000 live files in one directory, on four shared cores. The slowest Hadoop
-listing of a run took 2 to 14 s instead of about 1 s, and that of S3 5 to 10 s, because both resolve each growing file in turn.
+`ResolvedListingTest`, with the expected failure `lengthMatchesNamesOfPageThatChangesInEveryRound`.
+`FileSystemTest.listingWithResolvedLengthIncludesEntryCreatedBeforeIt` and `S3Test.listingWithResolvedLengthIncludesKeyCreatedBeforeIt`.

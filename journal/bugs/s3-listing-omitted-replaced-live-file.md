@@ -5,7 +5,7 @@ The listing of a directory that was renamed meanwhile had its closed files witho
 
 **Cause.** The gateway dropped an entry whose file was gone when it asked for the exact length, and kept the rest of the page.
 
-**Fix.** It lists again.
+**Fix.** It lists again, [for a bounded time](listing-page-mixes-two-states.md).
 
 **Cost.** None without such a race.
 

@@ -225,6 +225,10 @@ public final class AsyncClient {
                 validPath -> statusReader.listDirectoryPage(validPath, startAfterName, maxEntryCount, includeHealth));
     }
 
+    CompletableFuture<ListingPage> listLoggedPage(String path, String startAfterName, int maxEntryCount) {
+        return callWithPath(path, validPath -> statusReader.listLoggedPage(validPath, startAfterName, maxEntryCount));
+    }
+
     public CompletableFuture<List<FileStatus>> listDirectory(String path) {
         return callWithPath(path, statusReader::listDirectory);
     }

@@ -41,6 +41,21 @@ public record FileStatus(
                 inode.getHealth());
     }
 
+    FileStatus withResolvedLength(long resolvedLength) {
+        return new FileStatus(
+                path,
+                inodeId,
+                isDirectory,
+                resolvedLength,
+                false,
+                isOpen,
+                isRecovering,
+                modificationTimeMillis,
+                chunkCount,
+                chunkSizeBytes,
+                health);
+    }
+
     /** Returns the last path component, or the empty string for the root. */
     public String getName() {
         return path.substring(path.lastIndexOf('/') + 1);

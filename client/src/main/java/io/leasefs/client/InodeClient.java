@@ -47,17 +47,17 @@ public final class InodeClient {
                 true);
     }
 
+    /**
+     * Like {@link LeaseFsClient#listDirectoryPage}, also in the paths of its entries, but asks only the leader. The lengths of
+     * open files are lower bounds.
+     */
+    public ListingPage listLoggedPage(String path, String startAfterName, int maxEntryCount) throws IOException {
+        return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount));
+    }
+
     /** Returns the status of a file with its visible length. */
     public FileStatus getFileStatus(long fileId) throws IOException {
-        return resolveStatus(pickReaderGroup(), fileId);
-    }
-
-    /** Like {@link #getFileStatus}, but not for a replaced file. A signed request may use only this form. */
-    public FileStatus getUnreplacedFileStatus(long fileId) throws IOException {
-        return resolveStatus(client.pickReaderGroup(), fileId);
-    }
-
-    private static FileStatus resolveStatus(ReaderGroup group, long fileId) throws IOException {
+        ReaderGroup group = pickReaderGroup();
         InodeStatus inode = waitForResult(group.resolveStatus(fileId, group.getOperationTimeout()));
         return FileStatus.fromInode(inode.getName(), inode, false);
     }

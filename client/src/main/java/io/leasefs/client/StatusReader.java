@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.client.read.ReaderGroup.ProvenStatus;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -26,9 +28,6 @@ import java.util.stream.Collectors;
  * are asked for its visible length. Paths must be validated and normalized.
  */
 record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups, Duration operationTimeout) {
-    /** How long a listing waits for the visible length of an open file. */
-    private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofSeconds(1);
-
     /**
      * The last, empty page of a listing whose directory was replaced by a file after the previous page. That file is
      * not an entry of the directory.
@@ -37,22 +36,22 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
             DirectoryPage.newBuilder().setIsDirectory(true).build();
 
     CompletableFuture<FileStatus> getStatus(String path) {
-        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
-                .thenApply(MetadataResponse::getStatus)
-                .thenCompose(inode -> inode.getIsOpen()
-                        ? resolveOpenFile(path, inode)
-                        : CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false)));
+        return readStatus(
+                path,
+                fileId -> readerGroups
+                        .get()
+                        .resolveStatus(fileId, operationTimeout)
+                        .thenApply(inode -> new ProvenStatus(inode, false)));
     }
 
     CompletableFuture<FileStatus> getPrefixStatus(String path) {
-        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
-                .thenCompose(response -> resolveEntry(path, response.getStatus()));
+        return readStatus(path, fileId -> readerGroups.get().resolveProvenStatus(fileId));
     }
 
     /**
      * The page takes effect at the leader's last answer. A visible length never decreases, so a length that is known before
      * that answer is a lower bound at that moment, and is exact if the file still has it afterwards. If a file is longer than
-     * its logged length, the page is therefore requested a second time.
+     * its logged length or is gone, the page is therefore requested a second time.
      */
     CompletableFuture<ListingPage> listDirectoryPage(
             String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
@@ -61,17 +60,23 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return pages.get()
                 .thenCompose(page -> resolveLengths(page, Set.of()).thenCompose(lengths -> {
                     if (page.getEntriesList().stream()
-                            .allMatch(inode -> getKnownLength(inode, lengths) == inode.getLength())) {
+                            .allMatch(inode -> (!inode.getIsOpen() || lengths.containsKey(inode.getInodeId()))
+                                    && getKnownLength(inode, lengths) == inode.getLength())) {
                         return CompletableFuture.completedFuture(createPage(path, page, Map.of(), lengths));
                     }
                     Set<Long> unresolvedIds = page.getEntriesList().stream()
-                            .filter(inode -> inode.getIsOpen() && !lengths.containsKey(inode.getInodeId()))
+                            .filter(inode -> inode.getIsOpen() && getExactLength(inode, lengths) < 0)
                             .map(InodeStatus::getInodeId)
                             .collect(Collectors.toSet());
                     return pages.get()
                             .thenCompose(secondPage -> resolveLengths(secondPage, unresolvedIds)
                                     .thenApply(laterLengths -> createPage(path, secondPage, lengths, laterLengths)));
                 }));
+    }
+
+    CompletableFuture<ListingPage> listLoggedPage(String path, String startAfterName, int maxEntryCount) {
+        return fetchPage(path, startAfterName, maxEntryCount, false)
+                .thenApply(page -> createPage(path, page, Map.of(), Map.of()));
     }
 
     private CompletableFuture<DirectoryPage> fetchPage(
@@ -90,31 +95,39 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return collectPages(path, "", new ArrayList<>());
     }
 
-    /** If the file leaves its path meanwhile, another may have taken it, so the path is looked up again. */
-    private CompletableFuture<FileStatus> resolveOpenFile(String path, InodeStatus loggedStatus) {
-        return resolveAtPath(path, loggedStatus, operationTimeout)
-                .thenApply(inode -> FileStatus.fromInode(path, inode, false))
-                .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
-                        ? getStatus(path)
-                        : CompletableFuture.failedFuture(error));
+    /** If an open file leaves its path meanwhile, another may have taken it, so the path is looked up again. */
+    private CompletableFuture<FileStatus> readStatus(
+            String path, LongFunction<CompletableFuture<ProvenStatus>> resolver) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setStatPath(path))
+                .thenApply(MetadataResponse::getStatus)
+                .thenCompose(inode -> !inode.getIsOpen()
+                        ? CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false))
+                        : resolver.apply(inode.getInodeId())
+                                .thenCompose(status -> confirmPath(path, inode, status))
+                                .exceptionallyCompose(error -> Failures.unwrapError(error) instanceof NotFoundException
+                                        ? readStatus(path, resolver)
+                                        : CompletableFuture.failedFuture(error)));
     }
 
-    /** Returns the visible lengths of the open files by inode id, except for {@code skippedIds} and failed queries. */
-    private CompletableFuture<Map<Long, Long>> resolveLengths(DirectoryPage page, Set<Long> skippedIds) {
-        Map<Long, Long> lengths = new ConcurrentHashMap<>();
+    /** Returns the proven lengths of the open files by inode id, except for {@code skippedIds} and failed queries. */
+    private CompletableFuture<Map<Long, ProvenStatus>> resolveLengths(DirectoryPage page, Set<Long> skippedIds) {
+        Map<Long, ProvenStatus> lengths = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(page.getEntriesList().stream()
                         .filter(inode -> inode.getIsOpen() && !skippedIds.contains(inode.getInodeId()))
                         .map(inode -> readerGroups
                                 .get()
-                                .resolveStatus(inode.getInodeId(), LISTING_LENGTH_TIMEOUT)
-                                .thenAccept(status -> lengths.put(inode.getInodeId(), status.getLength())))
+                                .resolveProvenStatus(inode.getInodeId())
+                                .thenAccept(status -> lengths.put(inode.getInodeId(), status)))
                         .toArray(CompletableFuture[]::new))
                 .handle((ignored, error) -> lengths);
     }
 
     /** {@code earlierLengths} were resolved before {@code page} was requested, and {@code laterLengths} after it arrived. */
     private static ListingPage createPage(
-            String path, DirectoryPage page, Map<Long, Long> earlierLengths, Map<Long, Long> laterLengths) {
+            String path,
+            DirectoryPage page,
+            Map<Long, ProvenStatus> earlierLengths,
+            Map<Long, ProvenStatus> laterLengths) {
         String prefix = path.endsWith("/") ? path : path + "/";
         List<FileStatus> entries = page.getEntriesList().stream()
                 .map(inode -> {
@@ -123,7 +136,7 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                         return FileStatus.fromInode(entryPath, inode, false);
                     }
                     long length = getKnownLength(inode, earlierLengths);
-                    boolean isLowerBound = laterLengths.getOrDefault(inode.getInodeId(), -1L) != length;
+                    boolean isLowerBound = getExactLength(inode, laterLengths) != length;
                     return FileStatus.fromInode(
                             entryPath, inode.toBuilder().setLength(length).build(), isLowerBound);
                 })
@@ -131,36 +144,32 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return new ListingPage(entries, page.getHasMore(), page.getIsDirectory());
     }
 
-    private static long getKnownLength(InodeStatus inode, Map<Long, Long> lengths) {
-        return Math.max(inode.getLength(), lengths.getOrDefault(inode.getInodeId(), 0L));
+    private static long getKnownLength(InodeStatus inode, Map<Long, ProvenStatus> lengths) {
+        ProvenStatus status = lengths.get(inode.getInodeId());
+        return Math.max(inode.getLength(), status == null ? 0 : status.inode().getLength());
     }
 
-    private CompletableFuture<FileStatus> resolveEntry(String path, InodeStatus inode) {
-        if (!inode.getIsOpen()) {
-            return CompletableFuture.completedFuture(FileStatus.fromInode(path, inode, false));
-        }
-        return resolveAtPath(path, inode, LISTING_LENGTH_TIMEOUT)
-                .handle((resolved, error) -> error == null
-                        ? FileStatus.fromInode(
-                                path,
-                                resolved.toBuilder()
-                                        .setHealth(inode.getHealth())
-                                        .build(),
-                                false)
-                        : FileStatus.fromInode(path, inode, true));
+    /** Returns -1 if {@code lengths} has no exact length of {@code inode}. */
+    private static long getExactLength(InodeStatus inode, Map<Long, ProvenStatus> lengths) {
+        ProvenStatus status = lengths.get(inode.getInodeId());
+        return status == null || status.isLengthLowerBound()
+                ? -1
+                : status.inode().getLength();
     }
 
-    /** Fails with {@code NOT_FOUND} if the file has left {@code path}, which then may never have had the resolved status. */
-    private CompletableFuture<InodeStatus> resolveAtPath(String path, InodeStatus loggedStatus, Duration timeout) {
-        ReaderGroup group = readerGroups.get();
-        return group.resolveStatus(loggedStatus.getInodeId(), timeout)
-                .thenCompose(status -> status.equals(loggedStatus)
-                        ? CompletableFuture.completedFuture(status)
-                        : group.confirmPath(path, status.getInodeId())
-                                .thenCompose(isConfirmed -> isConfirmed
-                                        ? CompletableFuture.completedFuture(status)
-                                        : CompletableFuture.failedFuture(LeaseFsException.create(
-                                                ErrorCode.NOT_FOUND, "%s was replaced", path))));
+    /** Fails with {@code NOT_FOUND} if the file has left {@code path}, which then may never have had {@code status}. */
+    private CompletableFuture<FileStatus> confirmPath(String path, InodeStatus loggedStatus, ProvenStatus status) {
+        var result = CompletableFuture.completedFuture(
+                FileStatus.fromInode(path, status.inode(), status.isLengthLowerBound()));
+        return status.inode().equals(loggedStatus)
+                ? result
+                : readerGroups
+                        .get()
+                        .confirmPath(path, loggedStatus.getInodeId())
+                        .thenCompose(isConfirmed -> isConfirmed
+                                ? result
+                                : CompletableFuture.failedFuture(
+                                        LeaseFsException.create(ErrorCode.NOT_FOUND, "%s was replaced", path)));
     }
 
     private CompletableFuture<List<FileStatus>> collectPages(

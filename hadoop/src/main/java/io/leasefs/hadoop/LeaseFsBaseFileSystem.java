@@ -9,9 +9,10 @@ import static org.apache.hadoop.fs.impl.PathCapabilitiesSupport.validatePathCapa
 import com.google.common.io.ByteStreams;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.ListingPage;
+import io.leasefs.client.ResolvedListing;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.AlreadyExistsException;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
@@ -299,34 +299,12 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     @Override
     public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
         Path qualifiedPath = makeQualified(path);
-        var entries = new ListingIterator(startAfterName -> callRead(qualifiedPath, pathName -> {
-            Optional<ListingPage> page;
-            do {
-                page = resolveLengths(client.listDirectoryPage(pathName, startAfterName, 0, false));
-            } while (page.isEmpty());
-            return page.get();
-        }));
+        var listing = new ResolvedListing(client, readsPrefix());
+        var entries = new ListingIterator(startAfterName -> callRead(
+                qualifiedPath,
+                pathName ->
+                        listing.listPage(() -> new InodeClient(client).listLoggedPage(pathName, startAfterName, 0))));
         return RemoteIterators.mappingRemoteIterator(entries, converter::convertFileStatus);
-    }
-
-    /**
-     * Hadoop's status cannot mark a length as a lower bound, so this waits for the exact lengths. Returns nothing if such a
-     * file has been closed or has left its path meanwhile, because {@code page} may then match no state of the directory.
-     */
-    private Optional<ListingPage> resolveLengths(ListingPage page) throws IOException {
-        var entries = new ArrayList<io.leasefs.client.FileStatus>();
-        for (io.leasefs.client.FileStatus entry : page.entries()) {
-            try {
-                var status = entry.isLengthLowerBound() && !readsPrefix() ? client.getStatus(entry.path()) : entry;
-                if (status.inodeId() != entry.inodeId() || status.isOpen() != entry.isOpen()) {
-                    return Optional.empty();
-                }
-                entries.add(status);
-            } catch (NotFoundException error) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(new ListingPage(entries, page.hasMore(), page.isDirectory()));
     }
 
     @Override
@@ -379,7 +357,7 @@ public class LeaseFsBaseFileSystem extends FileSystem {
 
     public boolean isFileClosed(Path path) throws IOException {
         // Unlike getStatus, a listing does not fail while the length of an open file is unavailable.
-        var listing = callRead(path, pathName -> client.listDirectoryPage(pathName, "", 1, false));
+        var listing = callRead(path, pathName -> new InodeClient(client).listLoggedPage(pathName, "", 1));
         if (listing.isDirectory()) {
             throw createNotFileException(path);
         }

@@ -120,6 +120,27 @@ class ReplacedFileTest {
                 .containsExactly(tuple("/1", 10L, true));
     }
 
+    @Test
+    void lowerBoundIncludesFlushThatOnlyItsHeadProves() throws IOException {
+        BlockingWriter writer = writerClient.createFile(PATH);
+        writer.writeAndFlush(cluster.generateBytes(10));
+        cluster.waitForResult(writer.getAsyncWriter().reserveChunks());
+        cluster.getNetwork()
+                .holdMessages(matchMessage(
+                        PipelineRequest.class,
+                        request -> request.hasQuery() && request.getQuery().getChunkIndex() > 0));
+
+        FileStatus status = cluster.waitForResult(readerClient.getAsyncClient().getPrefixStatus(PATH));
+        // The held queries block the connections of the first client.
+        FileStatus entry = cluster.waitForResult(
+                        cluster.createClient().getAsyncClient().listDirectory("/"))
+                .getFirst();
+
+        assertThat(List.of(status, entry))
+                .extracting(FileStatus::length, FileStatus::isLengthLowerBound)
+                .containsOnly(tuple(10L, true));
+    }
+
     /** During {@code call}, the file is renamed, replaced by one of 7 bytes, and closed at its logged length. */
     private <T> T callDuringRenameAndClose(Supplier<CompletableFuture<T>> call) throws IOException {
         BlockingWriter writer = writerClient.createFile(PATH);

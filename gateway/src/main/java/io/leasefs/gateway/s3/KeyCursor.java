@@ -3,6 +3,7 @@ package io.leasefs.gateway.s3;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.protocol.FilePath;
@@ -27,7 +28,7 @@ final class KeyCursor {
     private final int pageSize;
     private final ArrayDeque<Level> levels = new ArrayDeque<>();
 
-    /** @param file null for a directory, whose key ends with a slash */
+    /** @param file null for a directory, whose key ends with a slash. The length of an open file is its logged one */
     record Entry(String key, @Nullable FileStatus file) {}
 
     KeyCursor(
@@ -65,7 +66,7 @@ final class KeyCursor {
     /** Returns null if the path does not exist or is not valid. */
     private @Nullable ListingPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
         try {
-            return client.listDirectoryPage(bucketPath + key, startAfterName, maxEntryCount, false);
+            return new InodeClient(client).listLoggedPage(bucketPath + key, startAfterName, maxEntryCount);
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 return null;

@@ -6,16 +6,16 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.FileStatus;
-import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.ListingPage;
+import io.leasefs.client.ResolvedListing;
 import io.leasefs.http.Validators;
 import io.leasefs.protocol.S3Names;
-import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.wire.FileHealth;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Answers ListObjectsV2, and ListObjects, which rclone uses by default. */
 record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
@@ -33,33 +33,15 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     private static final int MAX_KEY_COUNT = 1000;
 
     XmlDocument listObjects() throws IOException {
-        XmlDocument listing;
-        do {
-            listing = tryListObjects();
-        } while (listing == null);
-        return listing;
-    }
-
-    /** Returns null if an open file is gone before its size is known, because the other keys may then match no state. */
-    private @Nullable XmlDocument tryListObjects() throws IOException {
         String prefix = getParameter("prefix");
         String delimiter = getParameter("delimiter");
         if (!delimiter.isEmpty() && !delimiter.equals("/")) {
             throw S3Exception.createNotImplemented("a delimiter other than /");
         }
         int maxKeyCount = parseMaxKeyCount();
-        var entries = new ArrayList<KeyCursor.Entry>();
-        boolean isTruncated = false;
-        // A path ignores repeated slashes, but no key has them.
-        if (maxKeyCount > 0 && !("/" + prefix).contains("//")) {
-            var cursor =
-                    new KeyCursor(client, bucket, prefix, parseStartAfterKey(), delimiter.isEmpty(), maxKeyCount + 1);
-            KeyCursor.Entry entry;
-            while ((entry = cursor.readEntry()) != null && entries.size() < maxKeyCount) {
-                entries.add(entry);
-            }
-            isTruncated = entry != null;
-        }
+        ListingPage page = new ResolvedListing(client, servesPrefixes).listPage(() -> readPage(maxKeyCount));
+        List<FileStatus> entries = page.entries();
+        boolean isTruncated = page.hasMore();
 
         var xml = new XmlDocument("ListBucketResult", true)
                 .addElement("Name", bucket)
@@ -76,45 +58,55 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                     "NextContinuationToken",
                     BaseEncoding.base64Url()
                             .omitPadding()
-                            .encode(entries.getLast().key().getBytes(UTF_8)));
+                            .encode(getKey(entries.getLast()).getBytes(UTF_8)));
         } else if (isTruncated) {
-            xml.addElement("NextMarker", encodeKey(entries.getLast().key()));
+            xml.addElement("NextMarker", encodeKey(getKey(entries.getLast())));
         }
-        int keyCount = 0;
-        for (KeyCursor.Entry entry : entries) {
-            if (entry.file() != null) {
-                if (!tryAddObject(xml, entry.key(), entry.file())) {
-                    return null;
-                }
-                keyCount++;
-            }
-        }
-        for (KeyCursor.Entry entry : entries) {
-            if (entry.file() == null) {
+        entries.stream().filter(entry -> !entry.isDirectory()).forEach(file -> addObject(xml, file));
+        for (FileStatus entry : entries) {
+            if (entry.isDirectory()) {
                 xml.openElement("CommonPrefixes")
-                        .addElement("Prefix", encodeKey(entry.key()))
+                        .addElement("Prefix", encodeKey(getKey(entry)))
                         .closeElement();
-                keyCount++;
             }
         }
-        return isVersion2() ? xml.addElement("KeyCount", keyCount) : xml;
+        return isVersion2() ? xml.addElement("KeyCount", entries.size()) : xml;
     }
 
-    /** S3 cannot mark a size as a lower bound, so this waits for the exact one unless {@code servesPrefixes}. Returns false if the file is gone. */
-    private boolean tryAddObject(XmlDocument xml, String key, FileStatus listedFile) throws IOException {
-        FileStatus file;
-        try {
-            file = listedFile.isLengthLowerBound() && !servesPrefixes ? resolveStatus(listedFile) : listedFile;
-        } catch (NotFoundException _) {
-            return false;
+    /** The path of a directory in the result ends with a slash, as its key does. */
+    private ListingPage readPage(int maxKeyCount) throws IOException {
+        String prefix = getParameter("prefix");
+        var entries = new ArrayList<FileStatus>();
+        // A path ignores repeated slashes, but no key has them.
+        if (maxKeyCount == 0 || ("/" + prefix).contains("//")) {
+            return new ListingPage(entries, false, true);
         }
+        boolean isRecursive = getParameter("delimiter").isEmpty();
+        var cursor = new KeyCursor(client, bucket, prefix, parseStartAfterKey(), isRecursive, maxKeyCount + 1);
+        KeyCursor.Entry entry;
+        while ((entry = cursor.readEntry()) != null && entries.size() < maxKeyCount) {
+            entries.add(entry.file() != null ? entry.file() : createDirectoryStatus(entry.key()));
+        }
+        return new ListingPage(entries, entry != null, true);
+    }
+
+    private FileStatus createDirectoryStatus(String key) {
+        return new FileStatus(
+                "/" + bucket + "/" + key, 0, true, 0, false, false, false, 0, 0, 0, FileHealth.getDefaultInstance());
+    }
+
+    private String getKey(FileStatus entry) {
+        return entry.path().substring(bucket.length() + 2);
+    }
+
+    private void addObject(XmlDocument xml, FileStatus file) {
         xml.openElement("Contents")
-                .addElement("Key", encodeKey(key))
+                .addElement("Key", encodeKey(getKey(file)))
                 .addTime("LastModified", file.modificationTimeMillis())
                 .addElement(
                         "ETag",
                         Validators.forFile(
-                                        listedFile.path(),
+                                        file.path(),
                                         file.inodeId(),
                                         file.length(),
                                         file.isOpen(),
@@ -123,16 +115,6 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                 .addElement("Size", file.length())
                 .addElement("StorageClass", "STANDARD")
                 .closeElement();
-        return true;
-    }
-
-    private FileStatus resolveStatus(FileStatus listedFile) throws IOException {
-        try {
-            return new InodeClient(client).getUnreplacedFileStatus(listedFile.inodeId());
-        } catch (PermissionDeniedException _) {
-            // A signed request gets this for the id of a file that has left its prefix too.
-            return client.getStatus(listedFile.path());
-        }
     }
 
     private boolean isVersion2() {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
@@ -154,7 +155,8 @@ public final class S3Handler {
                     || access.getIsBucketMissing()
                     || (listsBucketDirectory
                             && !isKnownBucket
-                            && !client.listDirectoryPage("/" + bucket, "", 1, false)
+                            && !new InodeClient(client)
+                                    .listLoggedPage("/" + bucket, "", 1)
                                     .isDirectory())) {
                 throw createNoSuchBucket(bucket);
             }

@@ -142,6 +142,15 @@ final class S3Test {
         }
     }
 
+    @Test
+    void listingWithResolvedLengthIncludesKeyCreatedBeforeIt() throws Exception {
+        gateway.cluster.client().createDirectory("/growing/d", true);
+        gateway.cluster.writeFile("/growing/new", CONTENT, 100);
+
+        assertThat(listDuringRename("/growing", "/growing/new", "/growing/d/new"))
+                .contains("<Key>d/0</Key>", "<Size>1</Size>", "<Key>d/new</Key>");
+    }
+
     /** Lists the prefix "d/", and renames a path while the lengths of the open files are unknown. */
     private String listDuringRename(String bucket, String sourcePath, String targetPath) throws Exception {
         LeaseFsClient client = gateway.cluster.client();

@@ -1,0 +1,167 @@
+package io.leasefs.client;
+
+import static io.leasefs.client.BlockingCalls.waitForResult;
+
+import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.InodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Lists for Hadoop and S3, which cannot mark a length as a lower bound. The lengths of the open files are resolved between
+ * two reads of the page. If both reads have the same entries, each length held together with them. Otherwise this repeats.
+ */
+public final class ResolvedListing {
+    /** A page that changes in every round is returned after this many rounds and {@link #MIN_REPETITION_NANOS}. */
+    private static final int MIN_ROUND_COUNT = 3;
+
+    private static final long MIN_REPETITION_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Reads the same page at each call, from {@link InodeClient#listLoggedPage}. */
+    public interface PageSource {
+        ListingPage readPage() throws IOException;
+    }
+
+    /** An open file of the page is in neither collection if it has left the token's prefixes. */
+    private record Lengths(Map<Long, Long> lengthsById, Set<Long> deletedIds) {}
+
+    /** The fields of an entry that neither a flush nor an edit inside a subdirectory changes. */
+    private record EntryKey(String path, long inodeId, boolean isOpen, long closedLength, long closedTimeMillis) {
+        static EntryKey fromStatus(FileStatus status) {
+            boolean isClosedFile = !status.isDirectory() && !status.isOpen();
+            return new EntryKey(
+                    status.path(),
+                    status.inodeId(),
+                    status.isOpen(),
+                    isClosedFile ? status.length() : 0,
+                    isClosedFile ? status.modificationTimeMillis() : 0);
+        }
+    }
+
+    private final AsyncClient client;
+    private final boolean acceptsProvenLengths;
+
+    /** @param acceptsProvenLengths whether a file whose end is unknown after a second is listed with its proven length */
+    public ResolvedListing(LeaseFsClient client, boolean acceptsProvenLengths) {
+        this.acceptsProvenLengths = acceptsProvenLengths;
+        this.client = client.getAsyncClient();
+    }
+
+    /** Fails if the length of an open file is unknown after the operation timeout. */
+    public ListingPage listPage(PageSource source) throws IOException {
+        Duration timeout = client.pickReaderGroup().getOperationTimeout();
+        long startNanos = System.nanoTime();
+        ListingPage page = source.readPage();
+        Map<Long, Long> earlierLengths = Map.of();
+        for (int roundCount = 1; ; roundCount++) {
+            Lengths lengths = resolveLengths(page, timeout);
+            if (hasUnchangedLengths(page, earlierLengths, lengths.lengthsById())) {
+                return setLengths(page, lengths.lengthsById());
+            }
+            ListingPage nextPage = source.readPage();
+            Set<EntryKey> nextKeys = listKeys(nextPage);
+            long elapsedNanos = System.nanoTime() - startNanos;
+            boolean isStable = page.hasMore() == nextPage.hasMore() && nextKeys.equals(listKeys(page));
+            if (isStable || (roundCount >= MIN_ROUND_COUNT && elapsedNanos >= MIN_REPETITION_NANOS)) {
+                Map<Long, Long> selectedLengths = selectLengths(page, nextKeys, earlierLengths, lengths);
+                if (listOpenFiles(page).stream().allMatch(file -> selectedLengths.containsKey(file.inodeId()))) {
+                    return setLengths(page, selectedLengths);
+                }
+            }
+            if (roundCount > 1 && elapsedNanos >= timeout.toNanos()) {
+                throw LeaseFsException.create(
+                        ErrorCode.TIMEOUT,
+                        "the lengths of the open files in a listing could not be determined within %s",
+                        Units.formatDuration(timeout));
+            }
+            page = nextPage;
+            earlierLengths = lengths.lengthsById();
+        }
+    }
+
+    /** A length never decreases, so one that is the same before and after the read of {@code page} is exact at that read. */
+    private static boolean hasUnchangedLengths(
+            ListingPage page, Map<Long, Long> earlierLengths, Map<Long, Long> laterLengths) {
+        return listOpenFiles(page).stream()
+                .allMatch(file -> laterLengths.getOrDefault(file.inodeId(), -1L)
+                        == Math.max(file.length(), earlierLengths.getOrDefault(file.inodeId(), 0L)));
+    }
+
+    /** Prefers the earlier length of a file that was closed or moved after {@code page}, because the later one may follow that edit. */
+    private static Map<Long, Long> selectLengths(
+            ListingPage page, Set<EntryKey> nextKeys, Map<Long, Long> earlierLengths, Lengths laterLengths) {
+        var lengths = new HashMap<>(laterLengths.lengthsById());
+        for (FileStatus file : listOpenFiles(page)) {
+            if (nextKeys.contains(EntryKey.fromStatus(file))) {
+                continue;
+            }
+            Long earlierLength = earlierLengths.get(file.inodeId());
+            if (earlierLength != null) {
+                lengths.put(file.inodeId(), Math.max(earlierLength, file.length()));
+            } else if (laterLengths.deletedIds().contains(file.inodeId())) {
+                lengths.put(file.inodeId(), file.length());
+            }
+        }
+        return lengths;
+    }
+
+    private Lengths resolveLengths(ListingPage page, Duration timeout) throws IOException {
+        var queriesById = new HashMap<Long, CompletableFuture<InodeStatus>>();
+        var lengths = new Lengths(new HashMap<>(), new HashSet<>());
+        try {
+            for (FileStatus file : listOpenFiles(page)) {
+                queriesById.computeIfAbsent(file.inodeId(), fileId -> startQuery(fileId, timeout));
+            }
+            for (var query : queriesById.entrySet()) {
+                try {
+                    lengths.lengthsById()
+                            .put(query.getKey(), waitForResult(query.getValue()).getLength());
+                } catch (NotFoundException error) {
+                    lengths.deletedIds().add(query.getKey());
+                } catch (PermissionDeniedException error) {
+                    // The file has left the token's prefixes. If the token is revoked instead, the next read of the
+                    // page fails.
+                }
+            }
+            return lengths;
+        } finally {
+            queriesById.values().forEach(query -> query.cancel(false));
+        }
+    }
+
+    private CompletableFuture<InodeStatus> startQuery(long fileId, Duration timeout) {
+        ReaderGroup group = client.pickReaderGroup();
+        return acceptsProvenLengths
+                ? group.resolveProvenStatus(fileId).thenApply(ReaderGroup.ProvenStatus::inode)
+                : group.resolveStatus(fileId, timeout);
+    }
+
+    private static List<FileStatus> listOpenFiles(ListingPage page) {
+        return page.entries().stream().filter(FileStatus::isOpen).toList();
+    }
+
+    private static Set<EntryKey> listKeys(ListingPage page) {
+        return page.entries().stream().map(EntryKey::fromStatus).collect(Collectors.toSet());
+    }
+
+    private static ListingPage setLengths(ListingPage page, Map<Long, Long> lengthsById) {
+        List<FileStatus> entries = page.entries().stream()
+                .map(entry -> entry.isOpen()
+                        ? entry.withResolvedLength(lengthsById.getOrDefault(entry.inodeId(), entry.length()))
+                        : entry)
+                .toList();
+        return new ListingPage(entries, page.hasMore(), page.isDirectory());
+    }
+}

@@ -1,0 +1,109 @@
+package io.leasefs.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.ListingPage;
+import io.leasefs.client.ResolvedListing;
+import io.leasefs.testkit.ExpectedFailure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The listing of Hadoop and S3, with edits between each read of a page and the queries for its lengths. */
+class ResolvedListingTest extends EmbeddedGatewayTestCase {
+    private static int directoryCount;
+
+    private final String directory = "/listing-" + ++directoryCount;
+    private final List<LeaseFsOutputStream> outputs = new ArrayList<>();
+    private LeaseFsOutputStream output;
+
+    private interface Edit {
+        void applyEdit(int pageIndex) throws IOException;
+    }
+
+    @BeforeEach
+    void createLiveFile() throws IOException {
+        gateway.client.createDirectory(directory, false);
+        output = createFile("a");
+        appendByte(output);
+    }
+
+    @AfterEach
+    void abortOutputs() {
+        outputs.forEach(LeaseFsOutputStream::abort);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lengthAppearsWithEntryCreatedBeforeItsFlush(boolean closesFile) throws IOException {
+        List<Long> lengths = listLengths(pageIndex -> {
+            if (pageIndex == 0) {
+                createFile("b");
+                appendByte(output);
+                if (closesFile) {
+                    output.close();
+                }
+            }
+        });
+
+        assertThat(lengths).isIn(List.of(1L), List.of(2L, 0L));
+    }
+
+    @Test
+    void endsWhileFileGrows() throws IOException {
+        assertThat(listLengths(_ -> appendByte(output))).containsExactly(2L);
+    }
+
+    @Test
+    void endsWhileOpenFileIsReplaced() throws IOException {
+        createFile("b");
+
+        assertThat(listLengths(_ -> createFile("b"))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "if a page of Hadoop or S3 changes in every round, the length of a live file need not match its names")
+    void lengthMatchesNamesOfPageThatChangesInEveryRound() throws IOException {
+        List<Long> lengths = listLengths(pageIndex -> {
+            gateway.client.createDirectory(directory + "/b" + pageIndex, false);
+            // Keeps the entries within one page until the listing ends.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            appendByte(output);
+        });
+
+        assertThat(lengths.getFirst()).isBetween(lengths.size() - 1L, (long) lengths.size());
+    }
+
+    private List<Long> listLengths(Edit edit) throws IOException {
+        var pageCount = new AtomicInteger();
+        ListingPage result = new ResolvedListing(gateway.client, false).listPage(() -> {
+            ListingPage page = new InodeClient(gateway.client).listLoggedPage(directory, "", 0);
+            edit.applyEdit(pageCount.getAndIncrement());
+            return page;
+        });
+        return result.entries().stream().map(FileStatus::length).toList();
+    }
+
+    private LeaseFsOutputStream createFile(String name) throws IOException {
+        outputs.add(gateway.client.createFile(directory + "/" + name, CreateOptions.DEFAULT.withOverwrite(true)));
+        return outputs.getLast();
+    }
+
+    private static void appendByte(LeaseFsOutputStream output) throws IOException {
+        output.write(0);
+        output.flush();
+    }
+}
