@@ -55,6 +55,16 @@ public final class InodeClient {
         return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount));
     }
 
+    /**
+     * Returns the time since which {@code path} has named the file with {@code fileId}, and no edit has set its modification
+     * time. It is 0 if that is unknown, and {@link Long#MAX_VALUE} if the path names another file.
+     */
+    public long getPathChangeTimeMillis(String path, long fileId) throws IOException {
+        InodeStatus status =
+                callLeader(MetadataRequest.newBuilder().setStatPath(path)).getStatus();
+        return status.getInodeId() == fileId ? status.getPathChangeTimeMillis() : Long.MAX_VALUE;
+    }
+
     /** Returns the status of a file with its visible length. */
     public FileStatus getFileStatus(long fileId) throws IOException {
         ReaderGroup group = pickReaderGroup();

@@ -161,7 +161,10 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
     private CompletableFuture<FileStatus> confirmPath(String path, InodeStatus loggedStatus, ProvenStatus status) {
         var result = CompletableFuture.completedFuture(
                 FileStatus.fromInode(path, status.inode(), status.isLengthLowerBound()));
-        return status.inode().equals(loggedStatus)
+        return status.inode()
+                        .equals(loggedStatus.toBuilder()
+                                .clearPathChangeTimeMillis()
+                                .build())
                 ? result
                 : readerGroups
                         .get()

@@ -8,12 +8,14 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.wire.S3Credentials;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.eclipse.jetty.http.DateGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,7 +128,7 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("If-Modified-Since misses a rename that replaces a file with one of the same second")
+    @ExpectedFailure("a date misses a rename that replaces a file with one of the same second")
     void renamedFileOfSameSecondCountsAsModified() throws Exception {
         String date = replaceFileByRename(OLD_TIME_MILLIS);
 
@@ -135,11 +137,48 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("If-Unmodified-Since misses a rename that replaces a file with one that is not newer")
     void dateDoesNotPermitDeletionOfRenamedFile() throws Exception {
         String date = replaceFileByRename(OLD_TIME_MILLIS - 5000);
 
         assertThat(getStatusCode(gateway.createRequest(path).DELETE().header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateAfterLastChangeValidatesFile(String readForm) throws Exception {
+        replaceFileByRename(OLD_TIME_MILLIS - 5000);
+        String date = DateGenerator.formatDate(System.currentTimeMillis() + 1000);
+        // A sibling changes the time of the directory, but not the content of the path.
+        gateway.putFile(path + ".sibling", new byte[1]);
+
+        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
+                .isEqualTo(304);
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
+                .isEqualTo(206);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateDoesNotPermitRangeOfOlderRenamedFile(String readForm) throws Exception {
+        String date = replaceFileByRename(OLD_TIME_MILLIS - 5000);
+
+        assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
+    }
+
+    @Test
+    void renameOfDirectoryCountsAsModification() throws Exception {
+        String directory = path + ".d";
+        gateway.putFile(directory + ".new/file", "VERSION 2".getBytes(UTF_8));
+        Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+        Conditions.waitUntil("the date to pass", () -> Instant.now().isAfter(date));
+        gateway.client.renamePath(directory + ".new", directory, false);
+        path = directory + "/file";
+
+        assertThat(getStatusCode(createRead("").header("If-Modified-Since", DateGenerator.formatDate(date))))
+                .isEqualTo(200);
+        assertThat(getStatusCode(createRead("").header("If-Unmodified-Since", DateGenerator.formatDate(date))))
                 .isEqualTo(412);
     }
 

@@ -18,6 +18,12 @@ public record RequestConditions(HttpExchange exchange) {
     private static final String IF_NONE_MATCH = "If-None-Match";
     private static final String IF_UNMODIFIED_SINCE = "If-Unmodified-Since";
 
+    private enum DateResult {
+        MODIFIED,
+        UNMODIFIED,
+        UNKNOWN
+    }
+
     /** Returns whether the request has a header that {@link #checkEdit} evaluates. */
     public boolean hasEditConditions() {
         return Stream.of(IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE)
@@ -36,7 +42,7 @@ public record RequestConditions(HttpExchange exchange) {
     }
 
     /** Refuses a request that changes the resource with status 412. {@code current} is null if it does not exist. */
-    public void checkEdit(@Nullable Validators current) throws HttpStatusException {
+    public void checkEdit(@Nullable Validators current) throws IOException {
         checkUnchanged(current);
         if (current != null && hasExcludedEntityTag(current)) {
             throw createFailure(IF_NONE_MATCH);
@@ -44,7 +50,7 @@ public record RequestConditions(HttpExchange exchange) {
     }
 
     /** Sets the validators of a GET or HEAD response, and throws for status 412. Keeps an existing {@code Last-Modified}. */
-    public void setValidators(Validators current) throws HttpStatusException {
+    public void setValidators(Validators current) throws IOException {
         checkUnchanged(current);
         if (!current.entityTag().isEmpty()) {
             exchange.setHeader("ETag", current.entityTag());
@@ -58,9 +64,8 @@ public record RequestConditions(HttpExchange exchange) {
     /** Like {@link #setValidators}, and returns true after sending status 304. */
     public boolean trySendNotModified(Validators current) throws IOException {
         setValidators(current);
-        // Only the exact date matches, because a rename can replace a file with an older one.
         boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
-                ? current.hasStrongDate() && compareModificationTime(current, "If-Modified-Since", 1) == 0
+                ? current.hasStrongDate() && compareDate(current, "If-Modified-Since") == DateResult.UNMODIFIED
                 : hasExcludedEntityTag(current);
         if (isNotModified) {
             exchange.sendNotModified();
@@ -77,13 +82,13 @@ public record RequestConditions(HttpExchange exchange) {
         return value.isEmpty() || value.equals(current.entityTag());
     }
 
-    private void checkUnchanged(@Nullable Validators current) throws HttpStatusException {
+    private void checkUnchanged(@Nullable Validators current) throws IOException {
         String expectedTags = exchange.getHeaderList(IF_MATCH);
         if (!expectedTags.isEmpty()) {
             if (current == null || !(expectedTags.equals("*") || requiresEntityTag(current.entityTag()))) {
                 throw createFailure(IF_MATCH);
             }
-        } else if (current != null && compareModificationTime(current, IF_UNMODIFIED_SINCE, 0) > 0) {
+        } else if (current != null && compareDate(current, IF_UNMODIFIED_SINCE) == DateResult.MODIFIED) {
             throw createFailure(IF_UNMODIFIED_SINCE);
         }
     }
@@ -95,14 +100,26 @@ public record RequestConditions(HttpExchange exchange) {
                 || tags.contains("W/" + current.entityTag());
     }
 
-    /** Compares whole seconds. Returns {@code defaultResult} if either date is missing or invalid. */
-    private int compareModificationTime(Validators current, String headerName, int defaultResult) {
+    /**
+     * Compares whole seconds. The modification time itself matches, because it is the date that responses carry. A later date
+     * may be that of a file which this one has replaced, so it must also follow the change of the path.
+     */
+    private DateResult compareDate(Validators current, String headerName) throws IOException {
         String value = exchange.getHeader(headerName);
         long dateMillis = value.isEmpty() ? -1 : HttpDateTime.parseToEpoch(value);
         Instant modificationTime = current.modificationTime();
-        return dateMillis == -1 || modificationTime == null
-                ? defaultResult
-                : Long.compare(modificationTime.getEpochSecond(), Math.floorDiv(dateMillis, 1000));
+        if (dateMillis == -1 || modificationTime == null) {
+            return DateResult.UNKNOWN;
+        }
+        long dateSeconds = Math.floorDiv(dateMillis, 1000);
+        if (dateSeconds <= modificationTime.getEpochSecond()) {
+            return dateSeconds == modificationTime.getEpochSecond() ? DateResult.UNMODIFIED : DateResult.MODIFIED;
+        }
+        long changeTimeMillis = current.changeTimeSource().getChangeTimeMillis();
+        if (changeTimeMillis == 0) {
+            return DateResult.UNKNOWN;
+        }
+        return changeTimeMillis < dateMillis ? DateResult.UNMODIFIED : DateResult.MODIFIED;
     }
 
     private List<String> listEntityTags(String headerName) {

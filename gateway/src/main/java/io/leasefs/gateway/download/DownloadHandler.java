@@ -60,7 +60,7 @@ public final class DownloadHandler {
                     client,
                     path,
                     options instanceof ReadOptions.Prefix,
-                    input -> sendFile(exchange, path, input, options));
+                    input -> sendFile(exchange, new RequestedPath(client, path), input, options));
             return true;
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.IS_DIRECTORY) {
@@ -91,21 +91,21 @@ public final class DownloadHandler {
         }
     }
 
-    private void sendFile(HttpExchange exchange, String path, LeaseFsInputStream input, ReadOptions options)
+    private void sendFile(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
-        String contentType = ContentTypes.getContentType(path);
+        String contentType = ContentTypes.getContentType(target.path());
         switch (options) {
             case ReadOptions.Plain() -> {
                 if (!mp4Sender.tryRedirectPlayer(exchange, input)) {
-                    RangeSender.sendFile(exchange, path, input);
+                    RangeSender.sendFile(exchange, target, input);
                 }
             }
-            case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, path, input);
+            case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, target, input);
             case ReadOptions.FollowFromOffset(long offset) ->
-                followSender.followFile(exchange, path, contentType, input, offset);
+                followSender.followFile(exchange, target, contentType, input, offset);
             case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);
             case ReadOptions.Indexed(OptionalLong length) ->
-                mp4Sender.sendIndexedFile(exchange, path, contentType, input, length);
+                mp4Sender.sendIndexedFile(exchange, target, contentType, input, length);
         }
     }
 }

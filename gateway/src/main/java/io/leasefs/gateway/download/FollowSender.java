@@ -27,7 +27,8 @@ final class FollowSender {
         this.timer = timer;
     }
 
-    void followFile(HttpExchange exchange, String path, String contentType, LeaseFsInputStream input, long offset)
+    void followFile(
+            HttpExchange exchange, RequestedPath target, String contentType, LeaseFsInputStream input, long offset)
             throws IOException {
         boolean needsLength =
                 offset > input.getKnownLength() || !Set.of("", "bytes=0-").contains(exchange.getHeaderList("Range"));
@@ -35,7 +36,7 @@ final class FollowSender {
         if (offset > fileLength) {
             throw RangeSender.createRangeError(exchange, fileLength);
         }
-        Validators validators = selectValidators(exchange, path, input, fileLength);
+        Validators validators = selectValidators(exchange, target, input, fileLength);
         var conditions = new RequestConditions(exchange);
         if (input.isFileOpen()) {
             // A cached response ended when the file closed, and the file has been reopened since.
@@ -107,8 +108,8 @@ final class FollowSender {
      * That tag stays valid for a resumption after the file has closed.
      */
     private static Validators selectValidators(
-            HttpExchange exchange, String path, LeaseFsInputStream input, long length) {
-        Validators current = RangeSender.getValidators(path, input, length);
+            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, long length) {
+        Validators current = target.getValidators(input, length);
         String liveTag = "\"%x-live\"".formatted(input.getFileId());
         if (namesEntityTag(exchange, liveTag)
                 || (input.isFileOpen() && !namesEntityTag(exchange, current.entityTag()))) {

@@ -56,7 +56,11 @@ final class Mp4Sender {
 
     /** Sends the file with a segment index after its header, or unchanged if it cannot have one. */
     void sendIndexedFile(
-            HttpExchange exchange, String path, String contentType, LeaseFsInputStream input, OptionalLong pinnedLength)
+            HttpExchange exchange,
+            RequestedPath target,
+            String contentType,
+            LeaseFsInputStream input,
+            OptionalLong pinnedLength)
             throws IOException {
         long length = pinnedLength.orElse(input.resolveLength());
         if (length > input.resolveLength()) {
@@ -66,7 +70,7 @@ final class Mp4Sender {
             redirectToIndexedForm(exchange, length);
             return;
         }
-        Validators validators = RangeSender.getValidators(path, input, length);
+        Validators validators = target.getValidators(input, length);
         Optional<Mp4Index> index = findInsertableIndex(input, length);
         if (index.isEmpty()) {
             RangeSender.sendContent(exchange, contentType, length, validators, RangeSender.openFile(input));

@@ -28,8 +28,9 @@ public final class RangeSender {
     private RangeSender() {}
 
     /** Sends the visible bytes. A range within the proven length does not wait for an unknown end. */
-    public static void sendFile(HttpExchange exchange, String path, LeaseFsInputStream input) throws IOException {
-        String contentType = ContentTypes.getContentType(path);
+    public static void sendFile(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input)
+            throws IOException {
+        String contentType = ContentTypes.getContentType(target.path());
         if (input.isLengthLowerBound() && trySendProvenRange(exchange, contentType, input)) {
             return;
         }
@@ -37,7 +38,7 @@ public final class RangeSender {
         if (input.isLengthLowerBound()) {
             exchange.setHeader("LeaseFS-Length-Is-Lower-Bound", "true");
         }
-        sendContent(exchange, contentType, length, getValidators(path, input, length), openFile(input));
+        sendContent(exchange, contentType, length, target.getValidators(input, length), openFile(input));
     }
 
     /**
@@ -73,11 +74,6 @@ public final class RangeSender {
             input.setExpectedEndOffset(endOffset);
             return input::read;
         };
-    }
-
-    static Validators getValidators(String path, LeaseFsInputStream input, long length) {
-        return Validators.forFile(
-                path, input.getFileId(), length, input.isFileOpen(), input.getModificationTimeMillis());
     }
 
     static void sendContent(

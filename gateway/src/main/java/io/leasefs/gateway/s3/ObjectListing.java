@@ -103,15 +103,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         xml.openElement("Contents")
                 .addElement("Key", encodeKey(getKey(file)))
                 .addTime("LastModified", file.modificationTimeMillis())
-                .addElement(
-                        "ETag",
-                        Validators.forFile(
-                                        file.path(),
-                                        file.inodeId(),
-                                        file.length(),
-                                        file.isOpen(),
-                                        file.modificationTimeMillis())
-                                .entityTag())
+                .addElement("ETag", Validators.formatEntityTag(file.inodeId(), file.length()))
                 .addElement("Size", file.length())
                 .addElement("StorageClass", "STANDARD")
                 .closeElement();

@@ -11,6 +11,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
 import io.leasefs.gateway.download.RangeSender;
+import io.leasefs.gateway.download.RequestedPath;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.FilePath;
@@ -187,7 +188,7 @@ public final class S3Handler {
                         exchange.setHeader(header, parameters.get(name));
                     }
                 });
-                RangeSender.sendFile(exchange, path, input);
+                RangeSender.sendFile(exchange, new RequestedPath(client, path), input);
             });
         } catch (LeaseFsException error) {
             throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY

@@ -1,6 +1,7 @@
 package io.leasefs.gateway.upload;
 
 import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
@@ -73,14 +74,14 @@ public final class EditConditions {
     private static Precondition evaluatePath(RequestConditions conditions, LeaseFsClient client, String path)
             throws IOException {
         try {
-            return evaluateConditions(conditions, client.getStatus(path));
+            return evaluateConditions(conditions, client, client.getStatus(path));
         } catch (PermissionDeniedException _) {
             return Precondition.getDefaultInstance();
         }
     }
 
-    private static Precondition evaluateConditions(RequestConditions conditions, FileStatus status)
-            throws HttpStatusException {
+    private static Precondition evaluateConditions(
+            RequestConditions conditions, LeaseFsClient client, FileStatus status) throws IOException {
         Validators validators = status.isDirectory()
                 ? Validators.NONE
                 : Validators.forFile(
@@ -88,7 +89,8 @@ public final class EditConditions {
                         status.inodeId(),
                         status.length(),
                         status.isOpen(),
-                        status.modificationTimeMillis());
+                        status.modificationTimeMillis(),
+                        () -> new InodeClient(client).getPathChangeTimeMillis(status.path(), status.inodeId()));
         conditions.checkEdit(validators);
         // A flush changes the entity tag of an open file without involving the leader, so the leader cannot check that
         // tag.

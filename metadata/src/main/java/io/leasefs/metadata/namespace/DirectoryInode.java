@@ -5,30 +5,43 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 /**
  * A directory.
  *
+ * @param changeTimeMillis the wall clock at its last rename or restore, or 0
  * @param retentionMillis a period, {@link Retention#FOREVER} or {@link Retention#INHERITED}
  * @param childIds the inode id of each child by name. This index is mutable and is
  *     shared by all versions of the directory. A snapshot ignores it, and loading rebuilds it from parent ids.
  */
 public record DirectoryInode(
-        long id, long parentId, String name, long modificationTimeMillis, long retentionMillis, DirectoryIndex childIds)
+        long id,
+        long parentId,
+        String name,
+        long modificationTimeMillis,
+        long changeTimeMillis,
+        long retentionMillis,
+        DirectoryIndex childIds)
         implements Inode {
 
     /** Creates an empty directory. */
     DirectoryInode(long id, long parentId, String name, long modificationTimeMillis) {
-        this(id, parentId, name, modificationTimeMillis, Retention.INHERITED, new DirectoryIndex());
+        this(id, parentId, name, modificationTimeMillis, 0, Retention.INHERITED, new DirectoryIndex());
     }
 
     @Override
     public DirectoryInode withLink(long parentId, String name) {
-        return new DirectoryInode(id, parentId, name, modificationTimeMillis, retentionMillis, childIds);
+        return new DirectoryInode(
+                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, childIds);
     }
 
     DirectoryInode withModificationTime(long timeMillis) {
-        return new DirectoryInode(id, parentId, name, timeMillis, retentionMillis, childIds);
+        return new DirectoryInode(id, parentId, name, timeMillis, changeTimeMillis, retentionMillis, childIds);
+    }
+
+    DirectoryInode withChangeTime(long timeMillis) {
+        return new DirectoryInode(id, parentId, name, modificationTimeMillis, timeMillis, retentionMillis, childIds);
     }
 
     DirectoryInode withRetention(long retentionMillis) {
-        return new DirectoryInode(id, parentId, name, modificationTimeMillis, retentionMillis, childIds);
+        return new DirectoryInode(
+                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, childIds);
     }
 
     /** Iterates in name order over the children that follow {@code childName}. No edit may be applied meanwhile. */

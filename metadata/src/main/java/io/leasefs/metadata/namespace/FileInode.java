@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A file. Each chunk index below {@code chunkCount} is open, if the lease lists it, and sealed otherwise. Any
  * thread may read a safely published instance.
  *
+ * @param changeTimeMillis the wall clock when it got its name or its modification time was set, or 0 if that is unknown
  * @param retentionStartMillis the {@linkplain Namespace#getExpiryClockMillis expiry clock} at the last close or restore
  * @param epoch raised by every lease grant and revocation
  * @param flushPoint the logged flush point, which is the length of a closed file
@@ -21,6 +22,7 @@ public record FileInode(
         long parentId,
         String name,
         long modificationTimeMillis,
+        long changeTimeMillis,
         long retentionStartMillis,
         long epoch,
         long flushPoint,
@@ -29,6 +31,34 @@ public record FileInode(
         @Nullable Lease lease,
         @Nullable UploadRecord upload)
         implements Inode {
+
+    /** Creates a file that has not had a name yet. */
+    FileInode(
+            long id,
+            long parentId,
+            String name,
+            long modificationTimeMillis,
+            long retentionStartMillis,
+            long epoch,
+            long flushPoint,
+            int chunkCount,
+            SealedExtents extents,
+            @Nullable Lease lease,
+            @Nullable UploadRecord upload) {
+        this(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                0,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload);
+    }
 
     /** Returns whether a writer holds the lease or the file is in recovery. */
     public boolean isOpen() {
@@ -71,6 +101,23 @@ public record FileInode(
                 parentId,
                 name,
                 modificationTimeMillis,
+                changeTimeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload);
+    }
+
+    FileInode withChangeTime(long timeMillis) {
+        return new FileInode(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                timeMillis,
                 retentionStartMillis,
                 epoch,
                 flushPoint,
@@ -86,6 +133,7 @@ public record FileInode(
                 parentId,
                 name,
                 modificationTimeMillis,
+                changeTimeMillis,
                 retentionStartMillis,
                 epoch,
                 flushPoint,
@@ -101,6 +149,7 @@ public record FileInode(
                 parentId,
                 name,
                 modificationTimeMillis,
+                changeTimeMillis,
                 retentionStartMillis,
                 epoch,
                 flushPoint,
@@ -116,6 +165,7 @@ public record FileInode(
                 parentId,
                 name,
                 modificationTimeMillis,
+                changeTimeMillis,
                 clockMillis,
                 epoch,
                 flushPoint,
@@ -131,6 +181,7 @@ public record FileInode(
                 parentId,
                 name,
                 timeMillis,
+                changeTimeMillis,
                 retentionStartMillis,
                 epoch,
                 flushPoint,

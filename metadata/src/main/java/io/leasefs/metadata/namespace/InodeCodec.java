@@ -32,9 +32,9 @@ final class InodeCodec {
             if (file.upload() != null) {
                 fileRecord.setUpload(file.upload());
             }
-            record.setFile(fileRecord);
+            record.setFile(fileRecord).setChangeTimeMillis(file.changeTimeMillis());
         } else if (inode instanceof DirectoryInode directory) {
-            record.setRetentionMillis(directory.retentionMillis());
+            record.setRetentionMillis(directory.retentionMillis()).setChangeTimeMillis(directory.changeTimeMillis());
         } else if (inode instanceof TrashEntry entry) {
             record.setTrashEntry(TrashEntryRecord.newBuilder()
                     .setContentId(entry.contentId())
@@ -64,7 +64,8 @@ final class InodeCodec {
         if (!record.hasFile()) {
             return new DirectoryInode(
                             record.getId(), record.getParentId(), record.getName(), record.getModificationTimeMillis())
-                    .withRetention(record.getRetentionMillis());
+                    .withRetention(record.getRetentionMillis())
+                    .withChangeTime(record.getChangeTimeMillis());
         }
         FileRecord file = record.getFile();
         return new FileInode(
@@ -72,6 +73,7 @@ final class InodeCodec {
                 record.getParentId(),
                 record.getName(),
                 record.getModificationTimeMillis(),
+                record.getChangeTimeMillis(),
                 file.getRetentionStartMillis(),
                 file.getEpoch(),
                 file.getFlushPoint(),

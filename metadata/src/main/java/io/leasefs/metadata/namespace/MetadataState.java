@@ -440,7 +440,8 @@ public final class MetadataState {
             case SET_MODIFICATION_TIME ->
                 namespace.setModificationTime(
                         FilePath.parse(request.getSetModificationTime().getPath()),
-                        request.getSetModificationTime().getTimeMillis());
+                        request.getSetModificationTime().getTimeMillis(),
+                        timeMillis);
             case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
             case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
             case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);
@@ -499,6 +500,7 @@ public final class MetadataState {
         if (!idAllocator.raiseGeneration(generation)) {
             return;
         }
+        namespace.markAllPathsChanged(timeMillis);
         long firstReissuedId =
                 maintenance.hasLossCheck() ? maintenance.getLossCheck().getStartInodeId() : inodeIdLimit;
         for (LossCheck check : maintenance.getServerLossChecksList()) {

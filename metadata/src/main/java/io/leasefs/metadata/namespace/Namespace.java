@@ -202,6 +202,22 @@ public final class Namespace {
         return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
     }
 
+    /** Returns the latest change time of {@code file}, which must have a path, and its ancestors, or 0 if it is unknown. */
+    public long getPathChangeTimeMillis(FileInode file) {
+        long timeMillis = file.changeTimeMillis();
+        for (long id = file.parentId(); id > 0 && timeMillis > 0; ) {
+            DirectoryInode directory = getDirectory(id);
+            timeMillis = Math.max(timeMillis, directory.changeTimeMillis());
+            id = directory.parentId();
+        }
+        return timeMillis;
+    }
+
+    /** Records that lost edits may have given any path other content. */
+    void markAllPathsChanged(long timeMillis) {
+        inodes.putInode(markChanged(getDirectory(Inode.ROOT_ID), timeMillis));
+    }
+
     public long getEstimatedHeapBytes() {
         return inodes.getEstimatedHeapBytes();
     }
@@ -279,7 +295,7 @@ public final class Namespace {
         }
         long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), file.id(), timeMillis);
-        putFile(file.withLink(parentId, path.getName()));
+        putFile(markChanged(file.withLink(parentId, path.getName()), timeMillis));
     }
 
     /** Like {@link #linkFile}, but removes the older of two files. Uploads of one manifest may complete out of order. */
@@ -339,7 +355,7 @@ public final class Namespace {
         long parentId = target.parentId();
         removeChild(source, timeMillis);
         addChild(parentId, targetPath.getName(), source.id(), timeMillis);
-        inodes.putInode(source.withLink(parentId, targetPath.getName()));
+        inodes.putInode(markChanged(source.withLink(parentId, targetPath.getName()), timeMillis));
     }
 
     /** Moves a file or tree to the trash. It is discarded instead if {@code cause} is null or it holds nothing. */
@@ -367,7 +383,7 @@ public final class Namespace {
         reclaimInodes(INLINE_RECLAIM_COUNT);
     }
 
-    void setModificationTime(FilePath path, long timeMillis) throws LeaseFsException {
+    void setModificationTime(FilePath path, long timeMillis, long editTimeMillis) throws LeaseFsException {
         if (timeMillis < 0 || timeMillis > MAX_MODIFICATION_TIME_MILLIS) {
             throw LeaseFsException.create(
                     INVALID_ARGUMENT, "time_millis %d is not within the years 1970 to 9999", timeMillis);
@@ -375,7 +391,8 @@ public final class Namespace {
         Inode inode = resolvePath(path);
         holds.checkNotHeld(inode);
         if (inode instanceof FileInode file) {
-            putFile(file.withContent(timeMillis, file.flushPoint(), file.extents(), file.lease()));
+            putFile(markChanged(file, editTimeMillis)
+                    .withContent(timeMillis, file.flushPoint(), file.extents(), file.lease()));
         } else {
             inodes.putInode(((DirectoryInode) inode).withModificationTime(timeMillis));
         }
@@ -405,7 +422,7 @@ public final class Namespace {
         }
         long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), content.id(), timeMillis);
-        inodes.putInode(content.withLink(parentId, path.getName()));
+        inodes.putInode(markChanged(content.withLink(parentId, path.getName()), timeMillis));
     }
 
     void putTrashEntry(TrashEntry entry) {
@@ -506,6 +523,22 @@ public final class Namespace {
             directoryId = childId;
         }
         return directoryId;
+    }
+
+    private FileInode markChanged(FileInode file, long timeMillis) {
+        return logFormatVersion < LogFormat.VERSION_6
+                ? file
+                : file.withChangeTime(Math.max(file.changeTimeMillis(), timeMillis));
+    }
+
+    private Inode markChanged(Inode inode, long timeMillis) {
+        if (inode instanceof FileInode file) {
+            return markChanged(file, timeMillis);
+        }
+        var directory = (DirectoryInode) inode;
+        return logFormatVersion < LogFormat.VERSION_6
+                ? directory
+                : directory.withChangeTime(Math.max(directory.changeTimeMillis(), timeMillis));
     }
 
     private void addChild(long parentId, String name, long childId, long timeMillis) {

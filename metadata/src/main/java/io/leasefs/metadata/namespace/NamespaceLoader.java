@@ -58,6 +58,7 @@ final class NamespaceLoader {
                         directory.parentId(),
                         directory.name(),
                         directory.modificationTimeMillis(),
+                        directory.changeTimeMillis(),
                         directory.retentionMillis(),
                         getIndex(directory.id())));
             case TrashEntry entry -> namespace.putTrashEntry(entry);

@@ -49,7 +49,13 @@ final class NamespaceReader {
     }
 
     InodeStatus getStatus(String path) throws LeaseFsException {
-        return describeInode(namespace.resolvePath(FilePath.parse(path)), false);
+        Inode inode = namespace.resolvePath(FilePath.parse(path));
+        InodeStatus status = describeInode(inode, false);
+        return inode instanceof FileInode file
+                ? status.toBuilder()
+                        .setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
+                        .build()
+                : status;
     }
 
     InodeStatus getEntryStatus(StatEntry request) throws LeaseFsException {
