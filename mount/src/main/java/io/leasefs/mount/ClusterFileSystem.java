@@ -10,6 +10,7 @@ import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import java.io.IOException;
@@ -85,9 +86,14 @@ public final class ClusterFileSystem implements FuseOperations {
         long directoryId = translateErrors(ErrnoException.ENOENT, () -> getDirectoryId(parentNodeId));
         FileStatus status = translateErrors(ErrnoException.ENOENT, () -> getProvenEntryStatus(directoryId, name));
         if (status.isDirectory()) {
-            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status);
+            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status, 0);
         }
-        return createAttributes(nodes.recordLookup(directoryId, status, requestNanos));
+        Node node = nodes.recordLookup(directoryId, status, requestNanos);
+        // If the file has a descriptor, the open or getattr that follows raises its length.
+        if (node.openStreams.isEmpty()) {
+            node.kernelLength.raiseReplyLength(status.length());
+        }
+        return createAttributes(node.id, node.getStatus(), node.kernelLength.getReplyLength());
     }
 
     @Override
@@ -102,7 +108,7 @@ public final class ClusterFileSystem implements FuseOperations {
         if (NodeTable.isDirectoryNode(nodeId)) {
             FileStatus status =
                     translateErrors(ErrnoException.ESTALE, () -> client.getEntryStatus(getDirectoryId(nodeId), ""));
-            return createAttributes(nodeId, status);
+            return createAttributes(nodeId, status, 0);
         }
         Node node = nodes.getNode(nodeId);
         if (node.identity.isGrowing()) {
@@ -111,18 +117,17 @@ public final class ClusterFileSystem implements FuseOperations {
                     ErrnoException.ESTALE,
                     () -> servesPrefixes ? client.getProvenFileStatus(fileId) : client.getFileStatus(fileId));
             node.updateStatus(status, requestNanos);
-            raiseLengths(node, status, kernelFile);
+            raiseLengths(node, kernelFile, servesPrefixes);
         }
-        return createAttributes(node);
+        return createAttributes(node.id, node.getStatus(), node.kernelLength.waitForReplyLength());
     }
 
     /** The lookup of this open has just found the node, so the open takes effect at that moment, whatever has changed since. */
     @Override
-    public FileHandle openFile(long nodeId) throws IOException {
+    public FileHandle openFile(long nodeId, KernelFile kernelFile) throws IOException {
         Node node = nodes.getNode(nodeId);
         Node.Identity identity = node.identity;
-        ByteBuffer firstBytes =
-                contents.takeValue(node.directoryId, identity.inodeId()).orElse(ByteBuffer.allocate(0));
+        ByteBuffer firstBytes = takeFirstBytes(node);
         LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openPrefix(identity.inodeId()));
         if (!nodes.addStream(node, input)) {
             input.close();
@@ -130,6 +135,15 @@ public final class ClusterFileSystem implements FuseOperations {
         }
         long handleId = lastHandleId.incrementAndGet();
         openFiles.put(handleId, new OpenFile(node, input, firstBytes));
+        if (identity.isGrowing()) {
+            try {
+                // sendfile and splice end at the kernel's length, and do not request it.
+                raiseLengths(node, kernelFile, true);
+            } catch (IOException error) {
+                closeFile(handleId);
+                throw error;
+            }
+        }
         return new FileHandle(handleId, !identity.isGrowing() && identity.closedLength() <= cacheLimitBytes);
     }
 
@@ -210,19 +224,31 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    /** Passes the length in {@code status} to the streams, and to the kernel if a descriptor can seek to it. */
-    private void raiseLengths(Node node, FileStatus status, KernelFile kernelFile) throws IOException {
+    /**
+     * Passes the node's length to its streams, and to the kernel if it has a descriptor.
+     *
+     * @param isOptional whether the kernel may keep an older length if the last byte is not readable promptly
+     */
+    private void raiseLengths(Node node, KernelFile kernelFile, boolean isOptional) throws IOException {
+        FileStatus status = node.getStatus();
         List<LeaseFsInputStream> inputs = List.copyOf(node.openStreams);
-        // The kernel takes a short read of a mapped page for the end of the file.
+        // The kernel takes a short read of a cached page for the end of the file.
         inputs.forEach(input -> client.raiseKnownLength(input, status));
         long length = status.length();
+        if (inputs.isEmpty()) {
+            node.kernelLength.raiseReplyLength(length);
+        } else if (!node.kernelLength.isStored(length)) {
+            // A splice that has just obtained the padded page must see the old length. The read gives it time for that.
+            kernelFile.dropPages();
+            node.kernelLength.raiseLength(length, findLastByte(node, inputs, length, isOptional), kernelFile);
+        }
+    }
+
+    private @Nullable Byte findLastByte(Node node, List<LeaseFsInputStream> inputs, long length, boolean isOptional)
+            throws IOException {
         for (LeaseFsInputStream input : inputs) {
-            if (length <= node.kernelLength.get()) {
-                return;
-            }
-            byte lastByte;
             try {
-                lastByte = servesPrefixes
+                return isOptional
                         ? client.readByte(input, length - 1, OPTIONAL_READ_TIMEOUT)
                         : client.readByte(input, length - 1);
             } catch (LeaseFsException error) {
@@ -230,15 +256,13 @@ public final class ClusterFileSystem implements FuseOperations {
                     // The stream was closed during the read.
                     continue;
                 }
-                // Without the byte, the kernel may keep an older length, which only a prefix may have.
-                if (servesPrefixes) {
-                    return;
+                if (isOptional) {
+                    return null;
                 }
                 throw error;
             }
-            kernelFile.raiseLength(length, lastByte);
-            node.kernelLength.accumulateAndGet(length, Math::max);
         }
+        return null;
     }
 
     /** Returns the length at which a read of a live file ends. Known bytes are served, as a short read, if the end is unknown. */
@@ -259,6 +283,18 @@ public final class ClusterFileSystem implements FuseOperations {
         return input.getKnownLength();
     }
 
+    /** A manifest is read at its open, because an upload that replaces it does not leave it in the trash. */
+    private ByteBuffer takeFirstBytes(Node node) throws IOException {
+        long fileId = node.identity.inodeId();
+        Optional<ByteBuffer> prefetchedBytes = contents.takeValue(node.directoryId, fileId);
+        if (prefetchedBytes.isEmpty()
+                && !node.identity.isGrowing()
+                && Manifests.isManifest(node.getStatus().path())) {
+            return translateErrors(ErrnoException.ESTALE, () -> fetchContent(fileId));
+        }
+        return prefetchedBytes.orElse(ByteBuffer.allocate(0));
+    }
+
     private ByteBuffer fetchContent(long fileId) throws IOException {
         try (LeaseFsInputStream input = client.openPrefix(fileId)) {
             var bytes = new byte[(int) Math.min(input.getKnownLength(), MAX_PREFETCHED_FILE_BYTES)];
@@ -267,13 +303,8 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    private static Attributes createAttributes(Node node) {
-        return createAttributes(node.id, node.getStatus());
-    }
-
-    private static Attributes createAttributes(long nodeId, FileStatus status) {
-        return new Attributes(
-                nodeId, status.inodeId(), status.isDirectory(), status.length(), status.modificationTimeMillis());
+    private static Attributes createAttributes(long nodeId, FileStatus status, long length) {
+        return new Attributes(nodeId, status.inodeId(), status.isDirectory(), length, status.modificationTimeMillis());
     }
 
     /** @param absentErrno the errno for a path that no longer names, or never named, what the call expects */

@@ -4,7 +4,6 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsInputStream;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** A live file, or a closed file at one length. */
 final class Node {
@@ -33,8 +32,7 @@ final class Node {
     /** The directory in which the node was first found. */
     final long directoryId;
 
-    /** A length that the kernel is known to have. */
-    final AtomicLong kernelLength = new AtomicLong();
+    final KernelLength kernelLength;
 
     /** Guarded by the {@link NodeTable}. */
     long lookupCount;
@@ -48,6 +46,7 @@ final class Node {
         this.directoryId = directoryId;
         this.identity = Identity.fromStatus(status);
         this.status = status;
+        this.kernelLength = new KernelLength(status.length());
     }
 
     synchronized FileStatus getStatus() {

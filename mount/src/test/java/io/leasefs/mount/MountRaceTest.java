@@ -4,6 +4,7 @@ import static io.leasefs.testkit.Programs.runProgram;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerNode;
@@ -14,6 +15,7 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
@@ -216,6 +218,30 @@ class MountRaceTest {
             } finally {
                 readsReleased.countDown();
             }
+        }
+    }
+
+    @Test
+    void descriptorKeepsManifestThatAnUploadReplaces() throws Exception {
+        uploadManifest("first");
+
+        try (InputStream input = Files.newInputStream(mount.resolve("stream.m3u8"))) {
+            uploadManifest("second");
+            // The replicas of the first version are deleted at some later time.
+            cluster.getChunkServers().forEach(ChunkServerNode::close);
+
+            assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("first");
+        }
+    }
+
+    private void uploadManifest(String content) throws IOException {
+        CreateFile request = CreateFile.newBuilder()
+                .setPath("/stream.m3u8")
+                .setPublishOnClose(true)
+                .setReplaceManifest(true)
+                .build();
+        try (LeaseFsOutputStream output = client.getUploadClient().createFile(request)) {
+            output.write(content.getBytes(UTF_8));
         }
     }
 

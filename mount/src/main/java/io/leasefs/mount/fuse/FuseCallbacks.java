@@ -9,6 +9,7 @@ import com.sun.security.auth.module.UnixSystem;
 import io.leasefs.mount.fuse.FuseOperations.Attributes;
 import io.leasefs.mount.fuse.FuseOperations.DirectoryEntry;
 import io.leasefs.mount.fuse.FuseOperations.FileHandle;
+import io.leasefs.mount.fuse.FuseOperations.KernelFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -128,33 +129,42 @@ final class FuseCallbacks {
 
     void getAttributes(long request, long nodeId, long fileInfo) {
         answerRequest(request, arena -> {
-            Attributes attributes = operations.getAttributes(
-                    nodeId, (length, lastByte) -> raiseKernelLength(arena, nodeId, length, lastByte));
+            Attributes attributes = operations.getAttributes(nodeId, createKernelFile(arena, nodeId));
             MemorySegment stat = arena.allocate(STAT_BYTES, Long.BYTES);
             fillStat(stat, attributes);
             library.replyAttributes.callWith(request, stat, /* timeoutSeconds */ 0.0);
         });
     }
 
-    /** Only a store of bytes raises a length. Unlike a reply, it keeps the padding of mapped pages, so they are dropped too. */
-    private void raiseKernelLength(Arena arena, long nodeId, long length, byte lastByte) throws IOException {
-        MemorySegment buffers = arena.allocate(BUFFER_VECTOR_BYTES, Long.BYTES);
-        buffers.set(JAVA_LONG, 0, 1); // count
-        buffers.set(JAVA_LONG, 24, 1); // buf[0].size
-        buffers.set(ADDRESS, 40, arena.allocateFrom(JAVA_BYTE, lastByte)); // buf[0].mem
-        long result = library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0);
-        if (result == 0) {
-            result = library.invalidateNode.callWith(session, nodeId, 0L, 0L);
-        }
+    private KernelFile createKernelFile(Arena arena, long nodeId) {
+        return new KernelFile() {
+            @Override
+            public void dropPages() throws IOException {
+                checkNotification(library.invalidateNode.callWith(session, nodeId, 0L, 0L), nodeId);
+            }
+
+            // Only a store of bytes raises a length.
+            @Override
+            public void raiseLength(long length, byte lastByte) throws IOException {
+                MemorySegment buffers = arena.allocate(BUFFER_VECTOR_BYTES, Long.BYTES);
+                buffers.set(JAVA_LONG, 0, 1); // count
+                buffers.set(JAVA_LONG, 24, 1); // buf[0].size
+                buffers.set(ADDRESS, 40, arena.allocateFrom(JAVA_BYTE, lastByte)); // buf[0].mem
+                checkNotification(library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0), nodeId);
+            }
+        };
+    }
+
+    private static void checkNotification(long result, long nodeId) throws IOException {
         if (result != 0) {
             throw new IOException(
-                    "the kernel refused length %d of node %d with errno %d".formatted(length, nodeId, -result));
+                    "the kernel refused a notification for node %d with errno %d".formatted(nodeId, -result));
         }
     }
 
     void openFile(long request, long nodeId, MemorySegment fileInfo) {
-        answerRequest(request, _ -> {
-            FileHandle handle = operations.openFile(nodeId);
+        answerRequest(request, arena -> {
+            FileHandle handle = operations.openFile(nodeId, createKernelFile(arena, nodeId));
             fileInfo.set(JAVA_INT, FILE_FLAGS_OFFSET, handle.isCached() ? KEEP_CACHE_FLAG : DIRECT_IO_FLAG);
             fileInfo.set(JAVA_LONG, FILE_HANDLE_OFFSET, handle.handleId());
             if (library.replyOpen.callWith(request, fileInfo) != 0) {

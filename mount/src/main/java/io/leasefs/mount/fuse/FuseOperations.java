@@ -23,6 +23,9 @@ public interface FuseOperations {
 
     /** The kernel's state of one node. */
     interface KernelFile {
+        /** Drops the cached pages, after the reads that are filling them. */
+        void dropPages() throws IOException;
+
         /**
          * Raises the length, and makes the kernel ignore the attributes in its replies to all earlier requests. A reply alone is
          * not enough: the kernel ignores it if it applied another since the request, even an older one, whose length {@code
@@ -41,7 +44,7 @@ public interface FuseOperations {
 
     Attributes getAttributes(long nodeId, KernelFile kernelFile) throws IOException;
 
-    FileHandle openFile(long nodeId) throws IOException;
+    FileHandle openFile(long nodeId, KernelFile kernelFile) throws IOException;
 
     /** Fills {@code target} from {@code offset} on. For a cached file, it has bytes remaining afterwards only if the file ended. */
     void readFile(long handleId, long offset, ByteBuffer target) throws IOException;
