@@ -112,8 +112,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        int exitStatus = runCommand(arguments);
+        // Waits for the lines that record has queued.
+        System.err.close();
         // System.exit would block after a signal, while record's shutdown hook waits for this thread's exit status.
-        Runtime.getRuntime().halt(runCommand(arguments));
+        Runtime.getRuntime().halt(exitStatus);
     }
 
     /** Returns the exit status. */

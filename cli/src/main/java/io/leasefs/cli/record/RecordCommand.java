@@ -1,6 +1,7 @@
 package io.leasefs.cli.record;
 
 import com.google.common.io.Closer;
+import io.leasefs.cli.common.DetachedOutputStream;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.record.SpooledFeed.Role;
 import io.leasefs.client.ClientConfig;
@@ -102,6 +103,7 @@ public final class RecordCommand extends Subcommand {
     @Override
     protected void runCommand() throws IOException {
         validateOptions();
+        DetachedOutputStream.detachStandardError();
         if (isSpooled()) {
             FileNames names = parseFileNames();
             recordWithSpool(loadClientConfig(), names);
@@ -232,7 +234,7 @@ public final class RecordCommand extends Subcommand {
             // Two recorders of one feed on one machine, as during a takeover, leave two default spools.
             Future<Boolean> drains = SpoolingRecorder.startThread("spool-drain", () -> {
                 for (SpoolDirectory directory : directories.subList(1, directories.size())) {
-                    var drain = new SpooledFeed(directory, settings, Role.DRAIN);
+                    var drain = new SpooledFeed(directory, settings, Role.FINAL_DRAIN);
                     stopRequest.thenRun(drain::requestStop);
                     drain.runRecording(_ -> {});
                 }

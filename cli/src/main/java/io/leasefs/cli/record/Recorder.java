@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class Recorder {
     private final ExecutorService printer = Executors.newSingleThreadExecutor();
     private final Semaphore flushPermits = new Semaphore(MAX_PENDING_FLUSH_COUNT);
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private LongConsumer lengthOutput = this::printToStdout;
     private long printedLength = -1;
     private boolean hasInputEnded;
     private @Nullable IOException inputError;
@@ -57,6 +59,15 @@ final class Recorder {
 
     /** @param isRegularFile whether the input is a regular file, whose end cannot result from a producer's failure */
     void recordByTime(LeaseFsOutputStream output, Duration flushInterval, boolean isRegularFile, FeedMembership feed)
+            throws IOException {
+        try (var detachedPrinter = new AcknowledgementPrinter(this::printToStdout)) {
+            lengthOutput = detachedPrinter::printLength;
+            copyByTime(output, flushInterval, isRegularFile, feed);
+        }
+    }
+
+    private void copyByTime(
+            LeaseFsOutputStream output, Duration flushInterval, boolean isRegularFile, FeedMembership feed)
             throws IOException {
         var writer = new RecordingWriter(output, this::printWhenAcknowledged);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -134,8 +145,12 @@ final class Recorder {
     private void printLength(long length) {
         if (length > printedLength) {
             printedLength = length;
-            printAcknowledgement(stdout, length);
+            lengthOutput.accept(length);
         }
+    }
+
+    private void printToStdout(long length) {
+        printAcknowledgement(stdout, length);
     }
 
     static void printAcknowledgement(StandardOutput stdout, long length) {

@@ -17,7 +17,9 @@ final class SpooledFeed {
         RECORD,
         TAKE_OVER,
         /** Reads no input, and fences no other recorder. */
-        DRAIN
+        DRAIN,
+        /** Like {@link #DRAIN}, for a spool whose stream no input can continue, because another spool is newer. */
+        FINAL_DRAIN
     }
 
     record Settings(
@@ -57,6 +59,8 @@ final class SpooledFeed {
                 InstantSource.system(),
                 () -> System.nanoTime() / 1_000_000);
         if (role == Role.DRAIN) {
+            splitter.suspendInput();
+        } else if (role == Role.FINAL_DRAIN) {
             splitter.endInput(false);
         }
         recorder = new SpoolingRecorder(settings.input(), settings.isInputRegularFile(), spool, splitter);
@@ -81,7 +85,7 @@ final class SpooledFeed {
                 .withStreamBufferBytes(STREAM_BUFFER_BYTES)
                 .withOperationTimeout(TIMEOUT)
                 .withFlushTimeout(TIMEOUT));
-        boolean isDrain = role == Role.DRAIN || (role == Role.TAKE_OVER && !waitUntilAbleToRecord());
+        boolean isDrain = role == Role.TAKE_OVER ? !waitUntilAbleToRecord() : role != Role.RECORD;
         if (isDrain && role == Role.TAKE_OVER) {
             System.err.println("leasefs: stopped before the input reached a key frame, so no recorder was fenced");
         }

@@ -114,7 +114,7 @@ final class StreamSplitter {
                         || (live.isRestored && live.check == null)
                         || nowMillis >= stopDeadlineMillis
                         || !schedule.mayKeyFrameFollow(live.scanner.getFormat(), nowMillis))) {
-            stopAtBoundary();
+            stopAtOffset(live == null ? 0 : live.scanner.getBoundary());
         } else if (live != null
                 && !live.segment.record.getIsRemainder()
                 && (schedule.isFlushDue(nowMillis) || spool.isFullWithoutBacklog())) {
@@ -177,6 +177,13 @@ final class StreamSplitter {
         spool.closeInput();
         spool.trySaveIndex();
         return discardedBytes;
+    }
+
+    /** Like {@link #endInput}, for a process that reads no input. A later recorder can still continue the stream. */
+    synchronized void suspendInput() throws IOException {
+        scanNewBytes(monotonicMillis.getAsLong(), true);
+        stopAtOffset(stream == null ? 0 : getStreamEndOffset(stream, false));
+        endInput(false);
     }
 
     /** The index must have a segment for the next bytes before they leave the input. */
@@ -317,26 +324,26 @@ final class StreamSplitter {
         }
     }
 
-    private void stopAtBoundary() {
+    /** Ends the last file at {@code endOffset}, and keeps a remainder from which the next recorder can continue. */
+    private void stopAtOffset(long endOffset) {
         isStopped = true;
         LiveStream live = stream;
         if (live == null || live.segment.record.getIsRemainder()) {
             return;
         }
-        long boundary = live.scanner.getBoundary();
         SpoolPosition start = isHeaderless(live)
-                ? live.lastEntryPoint.toBuilder().setOffset(boundary).build()
+                ? live.lastEntryPoint.toBuilder().setOffset(endOffset).build()
                 : live.lastEntryPoint;
-        if (isHeaderless(live) && boundary == spool.getLog().getEndOffset()) {
-            spool.endLiveSegment(live.segment, boundary);
+        if (isHeaderless(live) && endOffset == spool.getLog().getEndOffset()) {
+            spool.endLiveSegment(live.segment, endOffset);
             stream = null;
         } else {
             SegmentRecord.Builder remainder = createRecord(start, live.segment.record.getStreamStartOffset())
-                    .setPreviousEndOffset(boundary);
+                    .setPreviousEndOffset(endOffset);
             if (live.segment.record.hasRestartOffset()) {
                 remainder.setRestartOffset(live.segment.record.getRestartOffset());
             }
-            live.segment = spool.replaceLiveSegment(live.segment, boundary, remainder);
+            live.segment = spool.replaceLiveSegment(live.segment, endOffset, remainder);
         }
     }
 

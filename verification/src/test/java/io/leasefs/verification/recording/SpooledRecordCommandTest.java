@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.ObjectArrays;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.cluster.ProcessSignals;
 import io.leasefs.client.FileStatus;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
@@ -535,6 +537,76 @@ class SpooledRecordCommandTest {
     @ValueSource(strings = {"/%H --segment-time=1m", "/%Q --segment-time=1h", "/%s --segment-time=10ms", "/a --drain"})
     void refusesInvalidOptions(String arguments) throws Exception {
         cluster.commands().runCommand(("record " + arguments).split(" ", -1)).assertUsageError();
+    }
+
+    @Test
+    void recordsAndStopsWhileStderrIsBlocked() throws Exception {
+        Process recorder = startWithBlockedOutput("--spool-directory=" + spool);
+        recorder.getOutputStream().write(CONTENT.generateBytes(0, 1000));
+        recorder.getOutputStream().flush();
+        waitForLength(1000);
+        ProcessSignals.sendSignal(recorder.pid(), "TERM");
+
+        assertThat(recorder.waitFor(Conditions.TIMEOUT)).isTrue();
+        assertThat(recorder.exitValue()).isZero();
+        assertRecorded(1000);
+    }
+
+    @Test
+    void recordsWithoutSpoolWhileStdoutIsBlocked() throws Exception {
+        Process recorder = startWithBlockedOutput("--flush-interval=1ms");
+        int length = 6000;
+        for (int offset = 0; offset < length; offset++) {
+            recorder.getOutputStream().write('a');
+            recorder.getOutputStream().flush();
+            if (offset == 0) {
+                waitForLength(1);
+            }
+            // Each byte gets its own flush, so that more than 4,096 lines are pending.
+            Thread.sleep(2);
+        }
+
+        waitForLength(length);
+        recorder.destroy();
+    }
+
+    @Test
+    void continuesMp4AfterDrain(@TempDir Path outputDirectory) throws Exception {
+        byte[] clip = Clips.encodeClip(4, Clips.H264_AND_AAC + Clips.FRAGMENTED_MP4);
+        int crashOffset = Clips.findFragment(clip, 2) + 2000;
+        RunningCommand recorder = startCommand();
+        recorder.writeInput(Arrays.copyOf(clip, crashOffset));
+        recorder.waitForAcknowledgement(Clips.findFragment(clip, 2));
+        waitUntil("the spool has the input", () -> getSpoolBytes("data-") == crashOffset);
+        recorder.sendSignal("KILL");
+        recorder.waitForExit();
+        startCommand("--drain").waitForExit().assertSuccess();
+
+        RunningCommand successor = startCommand();
+        successor.writeInput(Arrays.copyOfRange(clip, crashOffset, clip.length));
+        successor.closeInput();
+        successor.waitForExit().assertSuccess();
+
+        var frames = new ArrayList<String>();
+        for (FileStatus file : listFiles()) {
+            frames.addAll(Clips.decodeFrames("-i " + Files.write(outputDirectory.resolve("file"), readFile(file))));
+        }
+        assertThat(frames).hasSize(100);
+    }
+
+    /** Starts a recorder whose stdout and stderr are one full pipe. */
+    private Process startWithBlockedOutput(String option) throws IOException {
+        ProcessBuilder builder = cluster.commands().createProcessBuilder("record", path, option);
+        var command = new ArrayList<>(List.of("sh", "-c", "head -c 1000000 /dev/zero & exec \"$@\"", "sh"));
+        command.addAll(builder.command());
+        return cluster.commands().startProcess(builder.command(command).redirectErrorStream(true));
+    }
+
+    private void waitForLength(long length) throws Exception {
+        cluster.client().createDirectory(directory, true);
+        waitUntil(
+                "the file has " + length + " bytes",
+                () -> listFiles().stream().anyMatch(file -> file.length() == length));
     }
 
     private RunningCommand startRecorder(int length, String... options) throws Exception {
