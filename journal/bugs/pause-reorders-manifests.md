@@ -8,8 +8,9 @@ paused. Separately, HAProxy's threads connect to the gateway in any order.
 **Fix.** The timeout counts 20 ticks, of which a pause takes one. The example configuration gives HAProxy one thread: of 600 bursts
 of ten connections to a plain listener, 4 were reordered with its default threads, and none with one.
 
-**Open.** Nothing forces a proxy to keep the order, and the requests carry no version. Ranking playlists by their content would
-refuse the first playlist of a restarted encoder, which is shorter than the stored one.
+**No fix is possible for a proxy that reorders.** The requests carry no version. The gateway can get the final playlist, answer it, and then get the
+earlier one. A client that deliberately replaces a playlist by a shorter one sends the same bytes in the same order, and its acknowledged version must
+stay. So any ranking by content would lose that client's write, or the first playlist of a restarted encoder.
 `PipelinedUploadTest.keepsFinalManifestIfAProxyReordersTheConnections` is expected to fail.
 
 **Test.** `GatewayProcessTest.keepsOrderOfManifestsThroughAPause` failed before.

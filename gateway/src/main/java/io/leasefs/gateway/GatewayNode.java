@@ -18,7 +18,7 @@ public final class GatewayNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
     private static final long WARM_UP_TIMEOUT_SECONDS = 3;
 
-    /** After {@code drain.timeout}, for the wait for key frames and then for the unread input. */
+    /** After {@code drain.timeout}, for the wait for key frames and then for requests whose sender reads the response. */
     private static final Duration MAX_DRAIN_EXTENSION = RequestAdmission.KEY_FRAME_TIMEOUT.plusSeconds(1);
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(

@@ -1,10 +1,10 @@
 package io.leasefs.gateway;
 
 import static io.leasefs.gateway.PipelinedUploadTest.FFMPEG_HEADERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerNode;
-import io.leasefs.testkit.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,10 +15,11 @@ class DrainBacklogTest {
     private static final int SEGMENT_COUNT = 5;
 
     @Test
-    @ExpectedFailure("input that a stopping gateway has not read 6 s after drain.timeout is lost")
     void storesPipelinedUploadsThatOutlastTheDrain() throws Exception {
         try (var gateway = new EmbeddedGateways(false)) {
-            try (AutoCloseable _ = gateway.overrideSettings("drain.timeout=10ms");
+            // An outage beyond the client's timeouts fails an upload whether or not its gateway stops.
+            try (AutoCloseable _ =
+                            gateway.overrideSettings("drain.timeout=10ms\nflush.timeout=10m\noperation.timeout=10m");
                     RawConnection connection = gateway.openConnection()) {
                 connection.writeText(formatUpload(gateway, 0, "Transfer-Encoding: chunked\r\n"));
                 connection.readStatus();
@@ -38,6 +39,11 @@ class DrainBacklogTest {
             }
 
             assertThat(gateway.client.listDirectory("/backlog")).hasSize(SEGMENT_COUNT);
+            for (int index = 0; index < SEGMENT_COUNT; index++) {
+                assertThat(gateway.readFile("/backlog/" + index))
+                        .asString(UTF_8)
+                        .isEqualTo("segment " + index);
+            }
         }
     }
 

@@ -142,9 +142,9 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /**
-     * Accepts no further connection, and serves the uploads that the open ones have sent, for at most {@code timeout}. It
-     * resets a connection once it has no unread input: between two requests at once, and inside a request's body after
-     * {@code bodyTimeout}.
+     * Accepts no further connection, and serves the uploads that the open ones have sent. It resets a connection once it has
+     * no unread input: between two requests at once, and inside a request's body after {@code bodyTimeout}. After {@code
+     * timeout} it waits only for chunked uploads, until their backlog is stored or their connection has failed.
      */
     public void finishRequests(Duration bodyTimeout, Duration timeout) {
         connector.close();
