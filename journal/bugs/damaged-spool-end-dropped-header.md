@@ -10,8 +10,10 @@
   headers at the predicted offsets, reaches a key frame of the same stream, or proves to be another stream. The index has the
   undecided offset, so that another restart repeats the check.
 - **Cost:** Two new fields in the index. After a restart of MP4 or Matroska, text is flushed 2 s late, and other data without a
-  format up to 256 MiB late. A loss of exactly whole fragments or blocks at the end of the spool is not noticed, so the frames
-  up to the next key frame can lack their references.
-- **Test:** `ContinuationCheckTest`. Its expected failures `resumesAtKeyFrameAfterLossOfWholeFragment` and
-  `resumesAtKeyFrameAfterLossOfWholeCluster` show the unnoticed loss. It takes a power loss that undoes the checksums too: with
-  only the data file cut at the same offsets, the recording resumes at a key frame.
+  format up to 256 MiB late.
+- **Whole fragments:** A power loss that undoes the checksums too can remove exactly whole fragments, so that the sizes still match. An MP4 fragment that
+  skips both a sequence number and decoding time now counts as a gap. Either alone occurs in intact streams.
+- **Still open:** The same loss of whole Matroska clusters or blocks, after which the frames up to the next key frame can lack their references.
+  Matroska has no counter, and a camera with a variable frame rate gives the same jump of the timestamps. Taking it for a gap would discard intact
+  frames after an ordinary restart. MP4 without `tfdt` boxes is not checked either.
+- **Test:** `ContinuationCheckTest`. `resumesAtKeyFrameAfterLossOfWholeCluster` is an expected failure.

@@ -14,5 +14,6 @@
 **Still open.** After a crash, the next file repeats the frames from the last key frame to the end of its fragment: 61 of 1,500 frames
 over six kills and two stops in one load. Every flush point of such a stream lies inside a group of pictures, a recovery can end the file at
 any of them, and a visible `moof` box cannot change. A fix would have to rewrite every fragment with a key frame as two, which moves
-samples, whereas the spool only replaces bytes in place. That was not attempted.
+samples, whereas the spool only replaces bytes in place. That was not attempted. The next file cannot omit the frames, because the later ones refer to them.
+Hiding them with an edit list was tried on a remuxed clip: ffmpeg 5.1 skips the 15 hidden frames of a plain MP4, but decodes all 100 of a fragmented one.
 `StreamSplitterTest#repeatsNoFrameAfterCrashIfKeyFramesAreInsideFragments` shows it.

@@ -7,8 +7,8 @@
   Audio beside slow video waited in the same way.
 - **Fix:** A pause ends a frame too, unless a declared length contradicts it. The pause is 2 frames of other video, 4 audio PES
   packets or 64 KiB if there is a second sign: a complete declared length, or stuffing in a stream that never had it inside a frame.
-  [A third sign was unsafe](short-pause-tore-a-frame.md). Without one it is 512 KiB. Each of the three cuts now loses 1 frame.
+  [A third sign was unsafe](short-pause-tore-a-frame.md). Without a sign, a pause ends no frame. Each of the three cuts now loses 1 frame.
 - **Cost:** The bytes cannot prove the end of such a frame. If it continues after the pause, a cut inside the pause tears it. A
-  sign that was wrong once is no longer trusted. Without a sign, a cut still loses up to 512 KiB or 128 frames.
+  sign that was wrong once is no longer trusted. Without a sign, a cut still loses the frames of the pause, as in 0.2.0.
 - **Test:** `TransportStreamTest#cutLosesOneFrameBesideSlowSecondVideoStream`, `findsBoundaryInAudioAfterFrame` and
-  `needsLongPauseIfEarlierFrameContinuedAfterSuchPacket`.
+  `ignoresPauseIfEarlierFrameContinuedAfterSuchPacket`.

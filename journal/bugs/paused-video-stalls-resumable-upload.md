@@ -5,10 +5,13 @@
   of 1 frame per second. A gap of 2 s in the only video of an 8 Mbit/s multiplex did the same.
 - **Cause:** A request is acknowledged up to its last boundary. That needed the paused stream's next frame, which was beyond the
   request's 1 MiB.
-- **Fix:** [A pause ends a frame](paused-video-blocks-boundaries.md) after at most 512 KiB. Both uploads now complete.
-- **Cost:** That of the linked fix.
-- **Still open:** Frames that always overlap, or a stream that stops before its declared PES length, get a boundary only after 128
-  frames, which can exceed a request. A limit in bytes was considered but not tried: it would flush frames that are known to be
-  partial, in streams that get a real boundary a little later.
-- **Test:** `TransportStreamTest#findsBoundaryInNullPacketsAfterFrame` and `cutLosesOneFrameBesideSlowSecondVideoStream`.
-  `findsBoundaryOfOverlappingFramesWithinOneMebibyte` is an expected failure.
+- **Fix:** [A pause ends a frame](paused-video-blocks-boundaries.md) that shows its end. All other streams without a boundary have one rule:
+  overlapping frames, a stream that stops inside a PES packet, and a pause after a full packet. When a request only repeats the previous
+  one, the client can send nothing new, so the gateway forces a boundary. It first disregards the paused streams. If that gives none, and the
+  request holds a whole video frame, it takes the start of the last one. A request inside one frame still gets 409.
+- **Rejected:** A limit in bytes for every writer [tore frames](short-pause-tore-a-frame.md) that would have got a boundary later. An
+  acknowledged offset beyond the flush point would not survive a recovery.
+- **Cost:** One repeated request per forced boundary. The file ends inside a frame if the client never continues from it. If the last video frame
+  already exceeds the 128 KiB that the writer withholds, the forced boundary lies inside it.
+- **Test:** `ResumableUploadTest#advancesThroughTransportStreamWithoutBoundary` and `refusesRepeatedRequestInsideOneTransportStreamFrame`;
+  `TransportStreamTest#findsBoundaryInNullPacketsAfterFrame` and `forcesBoundaryOfOverlappingFramesWithinOneMebibyte`.

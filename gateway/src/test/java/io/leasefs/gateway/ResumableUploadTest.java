@@ -2,6 +2,9 @@ package io.leasefs.gateway;
 
 import static io.leasefs.client.recording.SyntheticContainers.createFragment;
 import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
+import static io.leasefs.client.recording.SyntheticContainers.createPacket;
+import static io.leasefs.client.recording.SyntheticContainers.createPesPackets;
+import static io.leasefs.client.recording.SyntheticContainers.createTablePacket;
 import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.gateway.TusRequests.getOffset;
 import static io.leasefs.testkit.Conditions.waitUntil;
@@ -12,8 +15,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.SeededContent;
+import java.io.ByteArrayOutputStream;
 import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +55,58 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
                         .statusCode())
                 .as("a request that can never complete a frame")
                 .isEqualTo(409);
+    }
+
+    /** Sends requests of a fixed size, as the stock client does. The stream has no boundary in its last 2 MB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"overlapping frames", "stop inside a PES packet", "pause after a full packet"})
+    void advancesThroughTransportStreamWithoutBoundary(String cause) throws Exception {
+        var stream = new ByteArrayOutputStream();
+        stream.writeBytes(createTablePacket());
+        List<byte[]> audio = createPesPackets(258, 300, true);
+        for (int frameIndex = 0; frameIndex < 40; frameIndex++) {
+            boolean isPaused = cause.startsWith("pause") && frameIndex > 1;
+            for (int index = 0; index < 300; index++) {
+                byte[] payload = ByteBuffer.allocate(184).putInt(0x1E0).array();
+                byte[] packet = createPacket(isPaused ? 0x1FFF : 256, index == 0 && !isPaused, payload);
+                packet[3] |= (byte) ((300 * frameIndex + index) % 16);
+                stream.writeBytes(packet);
+                if (index == 1 && cause.startsWith("overlapping")) {
+                    stream.writeBytes(Bytes.concat(audio.getLast(), audio.getFirst()));
+                } else if (index == 1 && frameIndex == 1 && cause.startsWith("stop")) {
+                    stream.writeBytes(audio.getFirst());
+                }
+            }
+        }
+        byte[] content = stream.toByteArray();
+        int requestBytes = 256 << 10;
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        int offset = 0;
+        for (int requestCount = 0; offset + requestBytes < content.length; requestCount++) {
+            byte[] body = Arrays.copyOfRange(content, offset, offset + requestBytes);
+            offset = getOffset(tus.sendPatch(requestCount < 7 ? first : second, location, offset, body, ""));
+            if (offset > 0 && !cause.startsWith("pause")) {
+                assertThat(ByteBuffer.wrap(content).getShort(offset + 1))
+                        .as("the packet at offset %d starts a video frame", offset)
+                        .isEqualTo((short) (0x4000 | 256));
+            }
+        }
+        byte[] lastBody = Arrays.copyOfRange(content, offset, content.length);
+        getOffset(tus.sendPatch(second, location, offset, lastBody, "Upload-Length: " + content.length));
+
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(content);
+    }
+
+    @Test
+    void refusesRepeatedRequestInsideOneTransportStreamFrame() throws Exception {
+        var stream = new ByteArrayOutputStream();
+        stream.writeBytes(createTablePacket());
+        createPesPackets(256, 100_000, false).forEach(stream::writeBytes);
+        byte[] body = Arrays.copyOf(stream.toByteArray(), 50_000);
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+
+        assertThat(getOffset(tus.sendPatch(first, location, 0, body, ""))).isZero();
+        assertThat(tus.sendPatch(first, location, 0, body, "").statusCode()).isEqualTo(409);
     }
 
     @Test

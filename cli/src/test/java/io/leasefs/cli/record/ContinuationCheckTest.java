@@ -248,7 +248,6 @@ class ContinuationCheckTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("a loss of whole fragments at the end of the spool is not noticed")
     void resumesAtKeyFrameAfterLossOfWholeFragment() throws Exception {
         byte[] clip = getClip(Clips.FRAGMENTED_MP4 + " -frag_duration 200000");
         recordAcrossTruncation(clip, Clips.findFragment(clip, 12), Clips.findFragment(clip, 13));

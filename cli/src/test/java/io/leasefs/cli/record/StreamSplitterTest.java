@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,14 +278,34 @@ class StreamSplitterTest extends SimulatedRecorder {
                 .isSubsetOf(decodeFrames(ByteString.copyFrom(firstClip)));
     }
 
-    @Test
-    @ExpectedFailure("under 4 kB of MPEG-TS before another format is stored with its torn packet")
-    void discardsTornPacketOfVeryShortTransportStream() throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MPEG_TS), 0, 1580));
-        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MATROSKA)));
+    @ParameterizedTest
+    @ValueSource(ints = {400, 930, 1580, 1690, 2200})
+    void discardsTornPacketOfVeryShortTransportStream(int byteCount) throws Exception {
+        byte[] clip = Clips.encodeClip(1, H264_AND_AAC + MATROSKA);
+        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MPEG_TS), 0, byteCount));
+        splitter.addBytes(ByteBuffer.wrap(clip));
         finishRecording();
 
-        assertThat(filesById.values()).extracting(ByteString::size).doesNotContain(1580);
+        assertThat(filesById.values()).extracting(ByteString::size).containsExactly(clip.length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
+    void continuesStreamAfterDrains(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            for (int count = 0; count < 2 && Set.of(5, 60, 61, 130).contains(step); count++) {
+                restartRecorder();
+                splitter.suspendInput();
+                finishRecording();
+                spool.deleteIfEmpty();
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
     }
 
     @Test

@@ -88,6 +88,7 @@ public final class BoundaryScanner {
             ByteBuffer signatureEnd = part.slice(startIndex, endIndex - startIndex);
             if (start.offset() == 0 || !mayStreamStart()) {
                 parseBytes(signatureEnd);
+                confirmTransportStream(start);
             } else if (start.format() != ContainerFormat.MPEG_TS
                     && getFormat() == ContainerFormat.MPEG_TS
                     && parser instanceof TransportStreamParser transportStream) {
@@ -147,6 +148,16 @@ public final class BoundaryScanner {
             case MPEG_TS, UNSTRUCTURED -> new TransportStreamParser(results);
         };
         parser.parseBytes(start.signature());
+        confirmTransportStream(start);
+    }
+
+    /** Keeps a short stream from counting as binary data, after which no header starts a stream. */
+    private void confirmTransportStream(StreamStart start) {
+        if (results.hasListener()
+                && start.format() == ContainerFormat.MPEG_TS
+                && parser instanceof TransportStreamParser transportStream) {
+            transportStream.confirmStreamStart();
+        }
     }
 
     private void parseBytes(ByteBuffer unscanned) {
@@ -201,6 +212,16 @@ public final class BoundaryScanner {
                 .decode(bytes.slice(bytes.position(), Math.min(bytes.remaining(), SIGNATURE_BYTES)))
                 .toString();
         return !STREAM_START.matcher(prefix).lookingAt() && (parser == null || parser.isContinuedBy(bytes.slice()));
+    }
+
+    /**
+     * For a writer that gets no further bytes until the boundary advances. In MPEG-TS, it takes a pause for the end of a
+     * frame, or else accepts a partial frame of another stream after a whole frame of video.
+     */
+    public void forceBoundary() {
+        if (parser instanceof TransportStreamParser transportStream) {
+            transportStream.forceBoundary();
+        }
     }
 
     /** Returns the last boundary among the scanned bytes, or 0. It never decreases. */

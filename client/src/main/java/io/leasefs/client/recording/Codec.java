@@ -6,6 +6,10 @@ enum Codec {
     HEVC(true),
     MPEG2_VIDEO(true),
     MPEG4_VIDEO(true),
+    VVC(true),
+    VC1(true),
+    /** AVS, AVS2 and AVS3. */
+    AVS(true),
     OTHER_VIDEO(true),
     MPEG_AUDIO(false),
     LATM_AUDIO(false),
@@ -31,7 +35,10 @@ enum Codec {
             case 0x11 -> LATM_AUDIO;
             case 0x1B -> H264;
             case 0x24 -> HEVC;
-            case 0x21, 0x32, 0x33, 0x35, 0x42, 0xD1, 0xD2, 0xD4, 0xEA -> OTHER_VIDEO;
+            case 0x33 -> VVC;
+            case 0x42, 0xD2, 0xD4 -> AVS;
+            case 0xEA -> VC1;
+            case 0x21, 0x32, 0x35, 0xD1 -> OTHER_VIDEO;
             case 0x81, 0x87 -> AC3;
             default -> UNKNOWN;
         };
@@ -60,9 +67,17 @@ enum Codec {
             case MPEG_AUDIO -> syncWord >>> 5 == 0x7FF;
             case LATM_AUDIO -> syncWord >>> 5 == 0x2B7;
             case AC3 -> syncWord == 0x0B77;
-            case OTHER_VIDEO, UNKNOWN -> hasTimestamp;
+            case VVC, VC1, AVS, OTHER_VIDEO, UNKNOWN -> hasTimestamp;
         };
         return canStartFrame ? 1 : 0;
+    }
+
+    /** Returns whether only the random access indicator of a transport packet can mark a key frame. */
+    boolean needsRandomAccessIndicator() {
+        return switch (this) {
+            case VVC, VC1, AVS, OTHER_VIDEO, UNKNOWN -> true;
+            default -> false;
+        };
     }
 
     /** Returns whether the byte after a start code marks a key frame: an intra picture's slice, or a sequence header. */
@@ -86,19 +101,27 @@ enum Codec {
             case MPEG2_VIDEO -> code == 0xB3 || (code == 0xB5 && (nextByte >> 4 == 1 || nextByte >> 4 == 2));
             // The headers of the visual object sequence, visual object, video object and video object layer.
             case MPEG4_VIDEO -> code == 0xB0 || code == 0xB5 || code <= 0x2F;
+            // The video, sequence and picture parameter sets.
+            case VVC -> nextByte >> 3 >= 14 && nextByte >> 3 <= 16;
+            // The sequence header and the entry point header.
+            case VC1 -> code == 0x0F || code == 0x0E;
+            case AVS -> code == 0xB0;
             default -> false;
         };
     }
 
     /** Returns the type of a parameter set. A decoder needs the types in ascending order. */
-    int getParameterSetType(int code) {
-        if (this != MPEG4_VIDEO) {
-            return getUnitType(code);
-        }
-        return switch (code) {
-            case 0xB0 -> 0;
-            case 0xB5 -> 1;
-            default -> code < 0x20 ? 2 : 3;
+    int getParameterSetType(int code, int nextByte) {
+        return switch (this) {
+            case MPEG4_VIDEO ->
+                switch (code) {
+                    case 0xB0 -> 0;
+                    case 0xB5 -> 1;
+                    default -> code < 0x20 ? 2 : 3;
+                };
+            case VVC -> nextByte >> 3;
+            case VC1 -> code == 0x0F ? 0 : 1;
+            default -> getUnitType(code);
         };
     }
 

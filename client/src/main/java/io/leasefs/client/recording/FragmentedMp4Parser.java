@@ -2,8 +2,11 @@ package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.client.recording.EntryPoint.Replacement;
+import io.leasefs.client.recording.Mp4Fragment.TimeRange;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,8 @@ final class FragmentedMp4Parser extends ElementParser {
     private @Nullable Mp4FragmentSplit split;
 
     private long splitBodyOffset;
+    private long lastSequenceNumber;
+    private final Map<Integer, Long> endTimesByTrackId = new HashMap<>();
 
     FragmentedMp4Parser(ScanResults results, long startOffset) {
         super(results, startOffset);
@@ -102,7 +107,7 @@ final class FragmentedMp4Parser extends ElementParser {
             skipInvalidElement();
             return;
         }
-        if (isMediaData || boxType.equals("moof")) {
+        if (isMediaData) {
             results.addMediaElement(boxOffset, Integer.BYTES);
         }
         long bodyBytes = boxBytes - box.getHeaderBytes();
@@ -159,6 +164,7 @@ final class FragmentedMp4Parser extends ElementParser {
         fileStartOffset = hasMovie || hasFragment ? boxOffset : startOffset;
         fileType = results.hasListener() ? fileTypeBox : ByteString.EMPTY;
         hasFragment = false;
+        endTimesByTrackId.clear();
         isMediaDataExpected = false;
         dataEndOffset = 0;
     }
@@ -190,8 +196,13 @@ final class FragmentedMp4Parser extends ElementParser {
                     box, fileStartOffset < 0 ? -1 : boxOffset - fileStartOffset, movie, results.hasListener());
         } catch (BufferUnderflowException error) {
             // The next mdat box ends a fragment whose samples are unknown.
+            results.addMediaElement(boxOffset, Integer.BYTES);
             return;
         }
+        if (results.hasListener()) {
+            checkContinuity(fragment);
+        }
+        results.addMediaElement(boxOffset, Integer.BYTES);
         if (fragment.hasVideoSample()) {
             awaitedFragmentCount = 0;
         }
@@ -216,6 +227,23 @@ final class FragmentedMp4Parser extends ElementParser {
                 endFragmentIfComplete();
             }
         }
+    }
+
+    /** Sequence numbers may advance by any step, and a variable frame rate skips time, so a gap must show in both. */
+    private void checkContinuity(Mp4Fragment fragment) {
+        boolean skipsTime = false;
+        for (Map.Entry<Integer, TimeRange> entry :
+                fragment.getTimeRangesByTrackId().entrySet()) {
+            Long endTime =
+                    endTimesByTrackId.put(entry.getKey(), entry.getValue().endTime());
+            // Durations are rounded, and some muxers estimate that of a fragment's last sample.
+            long duration = entry.getValue().endTime() - entry.getValue().startTime();
+            skipsTime |= endTime != null && entry.getValue().startTime() - endTime > duration / 2;
+        }
+        if (skipsTime && fragment.getSequenceNumber() > lastSequenceNumber + 1) {
+            results.addInvalidElement();
+        }
+        lastSequenceNumber = fragment.getSequenceNumber();
     }
 
     private void prepareSplit(Mp4Box box, Mp4Fragment fragment) {

@@ -56,7 +56,7 @@ final class KeyFrameFinder {
         }
         Codec codec = stream.getCodec();
         hasMarkedKeyFrames |= stream.isVideo() && stream.isRandomAccessPoint();
-        boolean isMarkingUnknown = !hasMarkedKeyFrames && (codec == Codec.OTHER_VIDEO || codec == Codec.UNKNOWN);
+        boolean isMarkingUnknown = !hasMarkedKeyFrames && codec.needsRandomAccessIndicator();
         boolean isKeyFrame = stream.isVideo() ? stream.isRandomAccessPoint() || isMarkingUnknown : !tables.hasVideo();
         frame = new Frame(
                 stream.getUnitOffset(),
@@ -94,7 +94,7 @@ final class KeyFrameFinder {
                 int nextByte = index + 4 < nextIndex ? Byte.toUnsignedInt(framePrefix.get(index + 4)) : 0;
                 if (frame.codec.marksParameterSet(code, nextByte)) {
                     ByteString unit = ByteString.copyFrom(framePrefix.array(), index, nextIndex - index);
-                    newParameterSets.merge(frame.codec.getParameterSetType(code), unit, ByteString::concat);
+                    newParameterSets.merge(frame.codec.getParameterSetType(code, nextByte), unit, ByteString::concat);
                 }
             }
             index = nextIndex;

@@ -1,9 +1,12 @@
 package io.leasefs.client.recording;
 
 import io.leasefs.client.recording.Mp4Movie.SampleDefaults;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ final class Mp4Fragment {
             return (flags & NON_SYNC_SAMPLE) == 0;
         }
     }
+
+    /** The decoding times of one track's samples, in the track's units. */
+    record TimeRange(long startTime, long endTime) {}
 
     private static final int MAX_LISTED_SAMPLE_COUNT = 1 << 16;
 
@@ -34,6 +40,7 @@ final class Mp4Fragment {
     private static final int TIME_OFFSET_PRESENT = 0x800;
     static final int SAMPLE_FIELDS = DURATION_PRESENT | SIZE_PRESENT | FLAGS_PRESENT | TIME_OFFSET_PRESENT;
 
+    static final int VERSION_1 = 1 << 24;
     private static final int NON_SYNC_SAMPLE = 0x10000;
 
     /** The header of an empty {@code free} box. */
@@ -41,7 +48,10 @@ final class Mp4Fragment {
 
     private final Mp4Movie movie;
     private final List<Sample> videoSamples = new ArrayList<>();
+    private final Map<Integer, TimeRange> timeRangesByTrackId = new HashMap<>();
     private final boolean shouldListSamples;
+    private long sequenceNumber;
+    private long trackDuration;
     private long fileOffset;
     private @Nullable Mp4Box videoTrack;
     private int runCount;
@@ -61,11 +71,42 @@ final class Mp4Fragment {
         this.fileOffset = fileOffset;
         this.shouldListSamples = shouldListSamples;
         this.startsWithKeyFrame = movie.videoTrackId() == 0;
+        for (Mp4Box header : box.findBoxes("mfhd")) {
+            ByteBuffer body = header.getBody();
+            sequenceNumber = body.limit() < Long.BYTES ? 0 : Integer.toUnsignedLong(body.getInt(Integer.BYTES));
+        }
         for (Mp4Box track : box.findBoxes("traf")) {
             for (Mp4Box trackHeader : track.findBoxes("tfhd")) {
                 parseTrack(track, trackHeader, box.bytes().limit());
             }
         }
+    }
+
+    /** Returns -1 if {@code track} has no complete {@code tfdt} box. */
+    private static long findDecodeTime(Mp4Box track) {
+        try {
+            return readDecodeTime(track);
+        } catch (BufferUnderflowException error) {
+            return -1;
+        }
+    }
+
+    /** Returns -1 if {@code track} has no {@code tfdt} box. */
+    static long readDecodeTime(Mp4Box track) {
+        List<Mp4Box> boxes = track.findBoxes("tfdt");
+        if (boxes.isEmpty()) {
+            return -1;
+        }
+        ByteBuffer body = boxes.get(0).getBody();
+        return (body.getInt() & VERSION_1) != 0 ? body.getLong() : Integer.toUnsignedLong(body.getInt());
+    }
+
+    long getSequenceNumber() {
+        return sequenceNumber;
+    }
+
+    Map<Integer, TimeRange> getTimeRangesByTrackId() {
+        return timeRangesByTrackId;
     }
 
     boolean hasSamples() {
@@ -129,8 +170,16 @@ final class Mp4Fragment {
         if (trackId == movie.videoTrackId()) {
             videoTrack = hasVideoSample ? null : track;
         }
+        trackDuration = 0;
         for (Mp4Box run : runs) {
             parseRun(run.getBody(), base, defaults, trackId == movie.videoTrackId());
+        }
+        long startTime = findDecodeTime(track);
+        if (startTime >= 0 && movie.defaultsByTrackId().containsKey(trackId)) {
+            timeRangesByTrackId.merge(
+                    trackId,
+                    new TimeRange(startTime, startTime + trackDuration),
+                    (first, last) -> new TimeRange(first.startTime(), last.endTime()));
         }
         if ((flags & BASE_OFFSET_PRESENT) != 0 && trackHeader.getHeaderBytes() == Mp4Box.HEADER_BYTES) {
             removeAbsoluteBase(trackHeader, runs, base);
@@ -165,9 +214,11 @@ final class Mp4Fragment {
                 videoSamples.add(new Sample(nextDataOffset, size, duration, (int) sampleFlags, (int) timeOffset));
             }
             nextDataOffset += size;
+            trackDuration += duration;
         }
         if (!visitsSamples) {
             nextDataOffset += sampleCount * defaults.size();
+            trackDuration += sampleCount * defaults.duration();
         }
         if (sampleCount > 0) {
             dataEnd = Math.max(dataEnd, nextDataOffset);

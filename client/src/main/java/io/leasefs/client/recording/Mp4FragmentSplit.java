@@ -1,5 +1,6 @@
 package io.leasefs.client.recording;
 
+import static io.leasefs.client.recording.Mp4Fragment.VERSION_1;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Ints;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param secondBox lists the video from the key frame on
  */
 record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
-    private static final int VERSION_1 = 1 << 24;
     private static final int RUN_PREFIX_BYTES = 3 * Integer.BYTES;
     private static final int SAMPLE_BYTES = 4 * Integer.BYTES;
 
@@ -124,12 +124,10 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
     }
 
     private static ByteString createDecodeTime(Mp4Box track, long skippedDuration) {
-        List<Mp4Box> boxes = track.findBoxes("tfdt");
-        if (boxes.isEmpty()) {
+        if (track.findBoxes("tfdt").isEmpty()) {
             return ByteString.EMPTY;
         }
-        ByteBuffer body = boxes.get(0).getBody();
-        long time = (body.getInt() & VERSION_1) != 0 ? body.getLong() : Integer.toUnsignedLong(body.getInt());
+        long time = Mp4Fragment.readDecodeTime(track);
         return createBox(
                 "tfdt",
                 ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * packets. The end of every packet is a candidate. The next packet of an open stream either starts a frame, or refutes
  * all candidates since that stream's previous packet. A candidate that no open stream can refute is a boundary.
  *
- * <p>The next frame of a slow or interrupted stream can be seconds away, so a pause also closes a stream. A short pause
- * suffices if the stream's last packet looks like the end of a frame.
+ * <p>The next frame of a slow or interrupted stream can be seconds away, so a pause also closes a stream whose last
+ * packet marks the end of a frame. A pause alone does not, because the frame may continue after it.
  */
 final class Multiplex {
     /**
@@ -46,8 +46,8 @@ final class Multiplex {
 
     private static final int SHORT_PAUSE_BYTES = 64 << 10;
 
-    /** Less than {@link #MAX_CANDIDATE_AGE_BYTES}, and half of a usual tus request. */
-    private static final int LONG_PAUSE_BYTES = 512 << 10;
+    /** In {@link #forceBoundary}, a stream also pauses if it has no packet in this fraction of the unflushed bytes. */
+    private static final int FORCED_PAUSE_DIVISOR = 8;
 
     private final ScanResults results;
     private final ProgramTables tables = new ProgramTables();
@@ -63,6 +63,13 @@ final class Multiplex {
     private @Nullable ElementaryStream primaryStream;
 
     private int primaryFrameCountSinceBoundary;
+    private long lastPacketEndOffset;
+
+    /** The start of the latest frame of video, or of the primary stream, after which another one has started. */
+    private long wholeFrameOffset = -1;
+
+    /** The start of the primary stream's current frame, or -1 if that can no longer become a boundary. */
+    private long primaryFrameOffset = -1;
 
     Multiplex(ScanResults results) {
         this.results = results;
@@ -79,8 +86,12 @@ final class Multiplex {
             candidates.removeLast();
         }
         candidates.addLast(endOffset);
+        lastPacketEndOffset = endOffset;
+        if (endOffset - primaryFrameOffset > RecordingWriter.MAX_TAIL_BYTES) {
+            primaryFrameOffset = -1;
+        }
         if (endOffset - results.getBoundary() >= SHORT_PAUSE_BYTES) {
-            closePausedStreams(endOffset - SHORT_PAUSE_BYTES, endOffset);
+            closePausedStreams(endOffset - SHORT_PAUSE_BYTES);
         }
         confirmCandidates();
         while (!candidates.isEmpty() && endOffset - candidates.getFirst() > MAX_CANDIDATE_AGE_BYTES) {
@@ -88,6 +99,19 @@ final class Multiplex {
         }
         if (endOffset - results.getBoundary() >= MAX_BOUNDARY_DISTANCE_BYTES) {
             results.addBoundary(endOffset);
+        }
+    }
+
+    /** See {@link BoundaryScanner#forceBoundary}. */
+    void forceBoundary() {
+        long boundary = results.getBoundary();
+        long pauseOffset = lastPacketEndOffset
+                - Math.min(SHORT_PAUSE_BYTES, (lastPacketEndOffset - boundary) / FORCED_PAUSE_DIVISOR);
+        openStreams.removeIf(stream -> stream.refutableOffset < pauseOffset);
+        confirmCandidates();
+        if (results.getBoundary() == boundary && wholeFrameOffset >= boundary) {
+            primaryFrameCountSinceBoundary = MAX_FRAME_COUNT_PER_BOUNDARY;
+            results.addBoundary(primaryFrameOffset > boundary ? primaryFrameOffset : lastPacketEndOffset);
         }
     }
 
@@ -99,6 +123,7 @@ final class Multiplex {
             keyFrameFinder.endFrame();
         }
         candidates.clear();
+        primaryFrameOffset = -1;
     }
 
     ByteString getTablePackets() {
@@ -106,7 +131,9 @@ final class Multiplex {
     }
 
     long getSettledOffset() {
-        return candidates.isEmpty() ? Long.MAX_VALUE : candidates.getFirst();
+        return Math.min(
+                candidates.isEmpty() ? Long.MAX_VALUE : candidates.getFirst(),
+                primaryFrameOffset > results.getBoundary() ? primaryFrameOffset : Long.MAX_VALUE);
     }
 
     private void addStreamPacket(TransportPacket packet, PacketLayout layout, long startOffset) {
@@ -150,10 +177,13 @@ final class Multiplex {
         if (stream.isSection()) {
             return;
         }
+        if ((stream.isVideo() || stream.equals(primaryStream)) && !stream.recentFrameOffsets.isEmpty()) {
+            wholeFrameOffset = Math.max(wholeFrameOffset, stream.recentFrameOffsets.getLast());
+        }
         stream.recentFrameOffsets.addLast(frameOffset);
         int pauseFrameCount = stream.isVideo() ? SHORT_PAUSE_VIDEO_FRAME_COUNT : SHORT_PAUSE_AUDIO_FRAME_COUNT;
         while (stream.recentFrameOffsets.size() >= pauseFrameCount) {
-            closePausedStreams(stream.recentFrameOffsets.removeFirst(), frameOffset);
+            closePausedStreams(stream.recentFrameOffsets.removeFirst());
         }
         if (++stream.frameCountInWindow >= MAX_FRAME_COUNT_PER_BOUNDARY) {
             closeStoppedStreams(stream.windowOffset);
@@ -167,22 +197,20 @@ final class Multiplex {
             results.addFrame();
             keyFrameFinder.startFrame(stream, packet, layout);
             primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
-            if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY
-                    && frameOffset >= Math.min(getSettledOffset(), stream.getLastPacketOffset())) {
+            primaryFrameOffset =
+                    frameOffset >= Math.min(getSettledOffset(), stream.getLastPacketOffset()) ? frameOffset : -1;
+            if (primaryFrameCountSinceBoundary == MAX_FRAME_COUNT_PER_BOUNDARY && primaryFrameOffset >= 0) {
                 results.addBoundary(frameOffset);
             }
         }
     }
 
-    /** A stream without a packet from {@code pauseOffset} to {@code endOffset} has at least a short pause. */
-    private void closePausedStreams(long pauseOffset, long endOffset) {
+    /** A stream without a packet from {@code pauseOffset} on has a pause. */
+    private void closePausedStreams(long pauseOffset) {
         for (Iterator<ElementaryStream> iterator = openStreams.iterator(); iterator.hasNext(); ) {
             ElementaryStream stream = iterator.next();
             // A stream that stays open can refute all later candidates, so the streams after it do not matter.
-            if (stream.refutableOffset > pauseOffset || stream.hasPartialUnit()) {
-                return;
-            }
-            if (!stream.hasFrameEndHint() && endOffset - stream.refutableOffset < LONG_PAUSE_BYTES) {
+            if (stream.refutableOffset > pauseOffset || stream.hasPartialUnit() || !stream.hasFrameEndHint()) {
                 return;
             }
             iterator.remove();

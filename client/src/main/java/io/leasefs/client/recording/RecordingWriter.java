@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
  * <p>Invariant: either {@code writtenOffset == boundary}, or a flush at {@code boundary} has been started.
  */
 public final class RecordingWriter {
-    private static final int MAX_TAIL_BYTES = 128 << 10;
+    static final int MAX_TAIL_BYTES = 128 << 10;
 
     private final LeaseFsOutputStream output;
     private final Consumer<CompletableFuture<Long>> flushListener;
@@ -69,6 +69,14 @@ public final class RecordingWriter {
             lastFlush = flush;
             flushListener.accept(flush);
         }
+    }
+
+    /** {@linkplain BoundaryScanner#forceBoundary Forces a boundary}, and returns whether the boundary has advanced. */
+    public boolean tryForceBoundary() throws IOException {
+        long previousBoundary = scanner.getBoundary();
+        scanner.forceBoundary();
+        write(ByteBuffer.allocate(0));
+        return scanner.getBoundary() > previousBoundary;
     }
 
     /** Returns whether the written bytes are a {@linkplain BoundaryScanner#isTruncated truncated} stream. */

@@ -22,6 +22,6 @@ public interface SplitListener {
      */
     default void addMediaElement(long offset, int idBytes) {}
 
-    /** Reports an invalid header of MP4 or Matroska, after which the parser searches for a fragment or cluster. */
+    /** Reports a header of MP4 or Matroska that is invalid, or that shows that fragments are missing before it. */
     default void addInvalidElement() {}
 }

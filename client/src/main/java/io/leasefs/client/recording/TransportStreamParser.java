@@ -164,6 +164,24 @@ final class TransportStreamParser implements ContainerParser {
         return layout != null && window.position() > 0;
     }
 
+    void forceBoundary() {
+        // Without synchronization, the bytes after the last packet may be settled.
+        if (layout != null) {
+            multiplex.forceBoundary();
+        }
+    }
+
+    /** Declares that the stream starts with a table in packets of 188 bytes, which other data does not by chance. */
+    void confirmStreamStart() {
+        if (layout == null && offset == results.getLastStreamStartOffset()) {
+            layout = PacketLayout.PLAIN;
+            parsePackets(window.flip());
+            window.compact();
+        }
+        hasSignature = false;
+        isConfirmed = true;
+    }
+
     boolean isSynchronized() {
         return layout != null;
     }

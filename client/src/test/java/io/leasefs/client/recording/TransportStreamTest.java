@@ -3,10 +3,12 @@ package io.leasefs.client.recording;
 import static io.leasefs.client.recording.SyntheticContainers.PACKET_BYTES;
 import static io.leasefs.client.recording.SyntheticContainers.createPacket;
 import static io.leasefs.client.recording.SyntheticContainers.createPesPackets;
+import static io.leasefs.client.recording.SyntheticContainers.createProgramTables;
 import static io.leasefs.client.recording.SyntheticContainers.createTablePacket;
 import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
@@ -14,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** MPEG-TS in which a video stream pauses, or sends its parameter sets only once. */
@@ -59,14 +63,14 @@ class TransportStreamTest {
     }
 
     @Test
-    void needsLongPauseAfterFullPacket() {
+    void endsFrameAtPauseAfterFullPacketOnlyIfForced() {
         scanStreamStart();
         long frameOffset = stream.getOffset();
         scanFrame(VIDEO_PID, FULL_PAYLOAD_BYTES);
-        scanNullPackets(400 << 10);
+        scanNullPackets(2 << 20);
         assertThat(stream.getBoundary()).isEqualTo(frameOffset);
 
-        scanNullPackets(113 << 10);
+        stream.scanner.forceBoundary();
         assertThat(stream.getBoundary()).isEqualTo(stream.getOffset());
     }
 
@@ -82,7 +86,7 @@ class TransportStreamTest {
 
     @ParameterizedTest
     @ValueSource(ints = {STUFFED_PAYLOAD_BYTES, FULL_PAYLOAD_BYTES})
-    void needsLongPauseIfEarlierFrameContinuedAfterSuchPacket(int lastPayloadBytes) {
+    void ignoresPauseIfEarlierFrameContinuedAfterSuchPacket(int lastPayloadBytes) {
         scanStreamStart();
         scanFrame(PREVIEW_PID, lastPayloadBytes);
         scanFrame(VIDEO_PID, STUFFED_PAYLOAD_BYTES);
@@ -90,10 +94,10 @@ class TransportStreamTest {
         long previewOffset = stream.getOffset();
         scanFrame(PREVIEW_PID, lastPayloadBytes);
         scanVideoFrames();
-        scanNullPackets(400 << 10);
+        scanNullPackets(2 << 20);
         assertThat(stream.getBoundary()).isEqualTo(previewOffset);
 
-        scanNullPackets(112 << 10);
+        stream.scanner.forceBoundary();
         assertThat(stream.getBoundary()).isEqualTo(stream.getOffset());
     }
 
@@ -109,7 +113,6 @@ class TransportStreamTest {
     }
 
     @Test
-    @ExpectedFailure("a pause ends a frame without a declared length, also if that frame continues later")
     void findsNoBoundaryInPauseWithinFrame() {
         scanStreamStart();
         long expectedBoundary = stream.getOffset();
@@ -121,8 +124,29 @@ class TransportStreamTest {
     }
 
     @Test
-    @ExpectedFailure("overlapping frames get their first boundary after 128 frames, which can exceed a tus request")
-    void findsBoundaryOfOverlappingFramesWithinOneMebibyte() {
+    @ExpectedFailure("while a stream pauses after a full packet, a cut loses the frames of the other streams")
+    void cutLosesOneFrameBesideStreamThatPausesAfterFullPacket() {
+        scanStreamStart();
+        scanFrame(PREVIEW_PID, FULL_PAYLOAD_BYTES);
+        scanVideoFrames();
+
+        assertThat(stream.getBoundary()).isEqualTo(stream.getOffset() - 2 * PACKET_BYTES);
+    }
+
+    @Test
+    @ExpectedFailure("a stream's first stuffing inside a frame counts as the end of that frame if a pause follows")
+    void findsNoBoundaryInPauseAfterStuffingWithinFrame() {
+        scanStreamStart();
+        long expectedBoundary = stream.getOffset();
+        scanFrame(VIDEO_PID, STUFFED_PAYLOAD_BYTES);
+        scanNullPackets(600 << 10);
+        scanPacket(VIDEO_PID, false, new byte[STUFFED_PAYLOAD_BYTES]);
+
+        assertThat(stream.getBoundary()).isEqualTo(expectedBoundary);
+    }
+
+    @Test
+    void forcesBoundaryOfOverlappingFramesWithinOneMebibyte() {
         stream.scanBytes(createTablePacket());
         List<byte[]> audio = createPesPackets(AUDIO_PID, 300, true);
         while (stream.getOffset() < 1 << 20) {
@@ -132,8 +156,32 @@ class TransportStreamTest {
                 scanPacket(VIDEO_PID, false, new byte[FULL_PAYLOAD_BYTES]);
             }
         }
+        long settledOffset = stream.scanner.getSettledOffset();
+        stream.scanner.forceBoundary();
 
-        assertThat(stream.getBoundary()).isGreaterThan(PACKET_BYTES);
+        assertThat(stream.getBoundary())
+                .isGreaterThanOrEqualTo(settledOffset)
+                .isEqualTo(stream.getOffset() - 304 * PACKET_BYTES);
+    }
+
+    /** ffmpeg encodes none of these codecs, so the frames have only their start codes. */
+    @ParameterizedTest
+    @CsvSource({
+        "0xEA, 0000010f11220000010e3344, 0000010d5566",
+        "0x42, 000001b01122, 000001b35566",
+        "0x33, 0000010079112200000100813344, 00000100417788"
+    })
+    void repeatsHeadersOfOtherCodecs(int streamType, String headersHex, String frameHex) {
+        createProgramTables(VIDEO_PID, 1, streamType).forEach(stream::scanBytes);
+        ByteString pesHeader = ByteString.fromHex("000001e000008080052100010001");
+        for (int index = 0; index < 20; index++) {
+            ByteString units = ByteString.fromHex((index == 0 ? headersHex : "") + frameHex + "ffffffff");
+            scanPacket(VIDEO_PID, true, pesHeader.concat(units).toByteArray());
+        }
+
+        assertThat(HexFormat.of()
+                        .formatHex(stream.entryPoints.getLast().header().toByteArray()))
+                .contains(headersHex);
     }
 
     @Test

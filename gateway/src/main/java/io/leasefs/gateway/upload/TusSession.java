@@ -45,7 +45,10 @@ record TusSession(UploadWriter writer, OptionalLong uploadLength) {
             }
         };
         writer.receiveBody(exchange, consumer);
-        if (consumer.offset > startOffset && consumer.offset <= previousLength && consumer.offset < maxLength) {
+        boolean isRepetition =
+                consumer.offset > startOffset && consumer.offset <= previousLength && consumer.offset < maxLength;
+        // A client with a fixed request size sends no further byte until the offset advances.
+        if (isRepetition && !(consumer.offset == previousLength && writer.tryForceBoundary())) {
             throw new HttpStatusException(
                     HttpStatus.CONFLICT_409,
                     "the request repeats %d bytes that end inside a frame; a request of a live upload must complete one"

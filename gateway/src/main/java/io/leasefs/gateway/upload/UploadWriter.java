@@ -84,6 +84,11 @@ final class UploadWriter {
         }
     }
 
+    /** See {@link RecordingWriter#tryForceBoundary}. */
+    boolean tryForceBoundary() throws IOException {
+        return recording != null && recording.tryForceBoundary();
+    }
+
     /** Passes the request body to {@code consumer}, which calls {@link #writeBytes}, and flushes meanwhile. */
     void receiveBody(HttpExchange exchange, HttpExchange.BodyConsumer consumer) throws IOException {
         currentExchange = exchange;
