@@ -2,7 +2,8 @@ package io.leasefs.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.xml.XmlEscapers;
+import com.google.common.escape.Escaper;
+import com.google.common.escape.Escapers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
 import java.io.IOException;
@@ -21,6 +22,21 @@ final class XmlDocument {
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
+
+    /**
+     * XML 1.0 has no U+FFFE and U+FFFF, which a key may contain. A client that refuses their references lists again with
+     * {@code encoding-type=url}, whereas a replacement character would name another key.
+     */
+    private static final Escaper ESCAPER = Escapers.builder()
+            .setSafeRange(' ', Character.MAX_VALUE)
+            .setUnsafeReplacement("\ufffd")
+            .addEscape('\n', "\n")
+            .addEscape('&', "&amp;")
+            .addEscape('<', "&lt;")
+            .addEscape('>', "&gt;")
+            .addEscape('\ufffe', "&#xfffe;")
+            .addEscape('\uffff', "&#xffff;")
+            .build();
 
     private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     private final ArrayDeque<String> openElementNames = new ArrayDeque<>();
@@ -48,7 +64,7 @@ final class XmlDocument {
 
     @CanIgnoreReturnValue
     XmlDocument addElement(String name, Object value) {
-        openElement(name).text.append(XmlEscapers.xmlContentEscaper().escape(value.toString()));
+        openElement(name).text.append(ESCAPER.escape(value.toString()));
         return closeElement();
     }
 

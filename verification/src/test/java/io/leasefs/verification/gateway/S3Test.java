@@ -270,6 +270,20 @@ final class S3Test {
     }
 
     @Test
+    void rcloneListsKeysThatXmlCannotRepresent() throws Exception {
+        List<String> names = List.of("a\ufffe", "b\uffff", "c");
+        for (String name : names) {
+            gateway.cluster.writeFile("/noncharacters/" + name, CONTENT, 1);
+        }
+        S3Credentials keys = gateway.cluster.client().getS3Credentials();
+        ProcessBuilder rclone = createRclone("lsf", "leasefs:noncharacters");
+        rclone.environment().put("RCLONE_CONFIG_LEASEFS_ACCESS_KEY_ID", keys.getAccessKeyId());
+        rclone.environment().put("RCLONE_CONFIG_LEASEFS_SECRET_ACCESS_KEY", keys.getSecretAccessKey());
+
+        assertThat(runClient(rclone).assertSuccess().getLines()).isEqualTo(names);
+    }
+
+    @Test
     void rcloneCopiesAndMounts() throws Exception {
         runClient(createRclone("copy", "leasefs:cameras/17", directory + "/copy"))
                 .assertSuccess();

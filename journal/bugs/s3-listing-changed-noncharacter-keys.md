@@ -1,0 +1,11 @@
+# An S3 listing changed keys with U+FFFE or U+FFFF
+
+**Found by** an independent, model-run test of the connectors, as a lead: rclone listed forever if a page ended at such a key. Without a page end it got wrong names.
+
+**Cause.** XML 1.0 lacks both characters, and the escaper wrote U+FFFD in their place, also in `NextMarker`, which then preceded its own key.
+
+**Fix.** They are written as character references. rclone's parser refuses those, and rclone lists again with `encoding-type=url`.
+
+**Cost.** A client with a strict parser and without URL encoding gets an error for that page, in place of a wrong name.
+
+**Test.** `S3Test.rcloneListsKeysThatXmlCannotRepresent`.
