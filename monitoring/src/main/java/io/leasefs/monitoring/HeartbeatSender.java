@@ -27,10 +27,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
- * server's reports already show that it runs, so it connects only while its certificate is about to expire.
+ * server's reports already show that it runs, so it connects only while its certificate is about to expire, and once after
+ * its start, because a killed predecessor has not withdrawn its warning.
  */
 public final class HeartbeatSender implements AutoCloseable {
     private static final long FAREWELL_TIMEOUT_MILLIS = 500;
+
+    /** Not the first round, whose handshakes would compete with the reports in a cold start. */
+    private static final int WITHDRAWAL_ROUND = 2;
 
     private final EventLoopPool loops = new EventLoopPool("heartbeat", 1);
     private final EventLoop loop = loops.getLoops().getFirst();
@@ -38,6 +42,7 @@ public final class HeartbeatSender implements AutoCloseable {
     private final SocketNetwork network;
     private NodeHeartbeat heartbeat;
     private List<String> addresses;
+    private long roundCount;
 
     private HeartbeatSender(
             String clusterId, List<String> addresses, NodeCredentials credentials, NodeStatus.Builder node) {
@@ -106,13 +111,15 @@ public final class HeartbeatSender implements AutoCloseable {
     private void runRound() {
         Duration interval = isGateway() ? NodeRegistry.GATEWAY_INTERVAL : NodeRegistry.CERTIFICATE_INTERVAL;
         loop.schedule(interval.toNanos(), this::runRound);
+        roundCount++;
         sendHeartbeats();
     }
 
     private CompletableFuture<Void> sendHeartbeats() {
         Instant warningTime = Instant.ofEpochMilli(heartbeat.getNode().getCertificateExpiryMillis())
                 .minus(NodeRegistry.CERTIFICATE_WARNING_PERIOD);
-        if (!isGateway() && Instant.now().isBefore(warningTime)) {
+        if (!isGateway() && Instant.now().isBefore(warningTime) && roundCount != WITHDRAWAL_ROUND) {
+            List.copyOf(peersByAddress.values()).forEach(Peer::closeConnection);
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.allOf(

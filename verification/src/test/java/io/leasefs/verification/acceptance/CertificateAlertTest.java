@@ -3,6 +3,7 @@ package io.leasefs.verification.acceptance;
 import static io.leasefs.testkit.Conditions.waitUntil;
 
 import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.protocol.wire.NodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CertificateAlertTest {
     @Test
-    void restartedMetadataServerLearnsOfExpiringCertificates(@TempDir Path directory) throws Exception {
+    void warningsSurviveRestartOfMetadataServersAndEndWithRenewal(@TempDir Path directory) throws Exception {
         LocalCluster nodes = LocalCluster.createTemporary(directory, TestCluster.MINIMAL_SETTINGS.withTls(true));
         nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(20));
         try (var cluster = TestCluster.connectTo(nodes)) {
@@ -25,6 +26,15 @@ class CertificateAlertTest {
                                     .filter(node -> !node.getIsGateway())
                                     .count()
                             == 3);
+
+            nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(100));
+            LocalCluster.killNodes(nodes.getChunkServers());
+            nodes.start();
+
+            waitUntil(
+                    "the renewed chunk servers have withdrawn their warnings",
+                    () -> cluster.client().getClusterStatus().getNodesList().stream()
+                            .allMatch(NodeStatus::getIsGateway));
         }
     }
 }
