@@ -135,10 +135,14 @@ public final class ChunkServerTable {
         }
     }
 
-    void registerServer(ChunkServerRecord server) {
-        ChunkServerRecord nameOwner = findServerByName(server.getName());
+    /** @param keepsDecommissionAtRename whether a decommission follows the storage id as well as the name */
+    void registerServer(ChunkServerRecord server, boolean keepsDecommissionAtRename) {
+        ChunkServerRecord previous = keepsDecommissionAtRename ? findServer(server.getStorageId()) : null;
+        if (previous == null || previous.getDecommissionId() == 0) {
+            previous = findServerByName(server.getName());
+        }
         ChunkServerRecord.Builder record =
-                server.toBuilder().setDecommissionId(nameOwner == null ? 0 : nameOwner.getDecommissionId());
+                server.toBuilder().setDecommissionId(previous == null ? 0 : previous.getDecommissionId());
         if (getMaintenance().getId() != 0 && getMaintenance().getFailureDomain().equals(server.getFailureDomain())) {
             record.setMaintenance(getMaintenance());
         }

@@ -329,7 +329,8 @@ public final class MetadataState {
             case PURGE_TRASH_ENTRIES ->
                 trashEditor.purgeEntries(edit.getPurgeTrashEntries().getIdsList());
             case SET_TRASH_ENTRY_SIZE -> trashEditor.setEntrySize(edit.getSetTrashEntrySize());
-            case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer());
+            case REGISTER_SERVER ->
+                chunkServers.registerServer(edit.getRegisterServer(), getLogFormatVersion() >= LogFormat.VERSION_6);
             case START_MAINTENANCE ->
                 chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion() >= LogFormat.VERSION_5);
             case END_MAINTENANCE_ID -> chunkServers.endMaintenance(edit.getEndMaintenanceId());

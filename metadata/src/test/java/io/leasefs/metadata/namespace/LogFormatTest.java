@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.metadata.image.ImageReader;
+import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.metadata.wire.SetDecommission;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Delete;
@@ -69,6 +71,28 @@ class LogFormatTest {
 
         assertThat(driver.applyEdit(delete).getEditResult().getUnfencedChunksList())
                 .hasSize(recordedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 0", "6, 7"})
+    void renamedServerStaysDecommissionedFromVersion6(int version, long expectedDecommissionId) throws IOException {
+        var driver = new StateDriver(version);
+        for (int storageId = 1; storageId <= 4; storageId++) {
+            driver.applyEdit(Edit.newBuilder()
+                    .setRegisterServer(ChunkServerRecord.newBuilder()
+                            .setStorageId(storageId)
+                            .setName("chunk-" + storageId)));
+        }
+        driver.applyEdit(Edit.newBuilder()
+                .setSetDecommission(
+                        SetDecommission.newBuilder().setName("chunk-1").setDecommissionId(7)));
+
+        driver.applyEdit(Edit.newBuilder()
+                .setRegisterServer(
+                        ChunkServerRecord.newBuilder().setStorageId(1).setName("old")));
+
+        assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
+                .isEqualTo(expectedDecommissionId);
     }
 
     private static MetadataState reloadState(MetadataState state, int expectedImageVersion) throws IOException {

@@ -1,0 +1,11 @@
+# A decommissioned chunk server returned to service under another name
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Cause.** A registration took the decommission only from the record with the same name.
+
+**Fix.** From log version 6 on, it takes that of its own storage id first.
+
+**Limit.** If a replacement registers under the old name first, that removes the old storage id and takes its decommission, as for a wiped disk.
+
+**Test.** `LogFormatTest.renamedServerStaysDecommissionedFromVersion6`, whose case for version 5 shows the bug.
