@@ -14,6 +14,10 @@ the directory under another name.
 - The mount could poll for the new path and look it up. That only shortens the interval. It also needs a request for the path of a
   directory id, for every directory that the kernel knows, because a working directory has no handle.
 
+- With `default_permissions`, the kernel should send `getattr` for the moved directory before it resolves `..`. The mount could ask the leader for
+  the new path and look it up through its own mount point before it replies. That adds a request per path component and needs a new request to the
+  leader. The mount would also wait for itself while the kernel holds locks for the caller. It is the one design that could close the interval.
+
 A `stat` of the new path corrects the entry.
 
 **Test.** `MountRaceTest.parentOfMovedDirectoryIsItsNewParent`, an expected failure.

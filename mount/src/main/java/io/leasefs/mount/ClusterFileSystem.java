@@ -31,6 +31,9 @@ public final class ClusterFileSystem implements FuseOperations {
     /** How long a read that can return known bytes waits to learn whether more follow. */
     private static final Duration OPTIONAL_REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
+    /** The same if the end was unknown at the last attempt, so that a recovery may still be waiting. */
+    private static final Duration LOWER_BOUND_REFRESH_TIMEOUT = Duration.ofMillis(200);
+
     private static final Duration OPTIONAL_READ_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_IDLE_NODE_COUNT = 50_000;
     private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
@@ -273,9 +276,10 @@ public final class ClusterFileSystem implements FuseOperations {
             } else {
                 input.refreshLength();
             }
-        } else if (offset + byteCount > input.getKnownLength() && !input.isLengthLowerBound()) {
+        } else if (offset + byteCount > input.getKnownLength()) {
             try {
-                client.refreshProvenLength(input, OPTIONAL_REFRESH_TIMEOUT);
+                client.refreshProvenLength(
+                        input, input.isLengthLowerBound() ? LOWER_BOUND_REFRESH_TIMEOUT : OPTIONAL_REFRESH_TIMEOUT);
             } catch (LeaseFsException _) {
                 // The next read starts at the known length, and reports the cause.
             }
