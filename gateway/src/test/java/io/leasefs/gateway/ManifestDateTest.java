@@ -4,18 +4,14 @@ import static io.leasefs.gateway.GatewayClient.getHeader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hashing;
-import com.google.common.io.BaseEncoding;
-import io.leasefs.protocol.S3Names;
-import io.leasefs.protocol.wire.S3Credentials;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import org.eclipse.jetty.http.DateGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,19 +213,7 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
         if (!readForm.equals(S3_API)) {
             return gateway.createRequest(path + readForm);
         }
-        S3Credentials credentials = gateway.client.getS3Credentials();
-        long expirySeconds = Instant.now().getEpochSecond() + 3600;
-        byte[] signature = Hashing.hmacSha1(credentials.getSecretAccessKey().getBytes(UTF_8))
-                .hashString("GET\n\n\n" + expirySeconds + "\n" + path, UTF_8)
-                .asBytes();
-        return HttpRequest.newBuilder(URI.create("%s%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s"
-                .formatted(
-                        gateway.getScheme(),
-                        gateway.address,
-                        path,
-                        credentials.getAccessKeyId(),
-                        expirySeconds,
-                        S3Names.encodeComponent(BaseEncoding.base64().encode(signature)))));
+        return S3Requests.createSignedRead(gateway, path, Map.of());
     }
 
     private static int getStatusCode(HttpRequest.Builder request) throws Exception {

@@ -1,5 +1,8 @@
 package io.leasefs.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
@@ -185,7 +188,7 @@ public final class S3Handler {
                 exchange.setHeader("Last-Modified", DateGenerator.formatDate(input.getModificationTimeMillis()));
                 HEADERS_BY_PARAMETER.forEach((name, header) -> {
                     if (parameters.containsKey(name)) {
-                        exchange.setHeader(header, parameters.get(name));
+                        exchange.setHeader(header, encodeHeaderValue(parameters.get(name)));
                     }
                 });
                 RangeSender.sendFile(exchange, new RequestedPath(client, path), input);
@@ -195,6 +198,11 @@ public final class S3Handler {
                     ? noSuchKey
                     : error;
         }
+    }
+
+    /** Jetty writes a header as Latin-1, and any other character as a space. Browsers accept UTF-8 in a file name. */
+    private static String encodeHeaderValue(String value) {
+        return ISO_8859_1.newEncoder().canEncode(value) ? value : new String(value.getBytes(UTF_8), ISO_8859_1);
     }
 
     private LeaseFsClient createClient(RedeemedAccess access) {
