@@ -72,13 +72,14 @@ final class SegmentUploader {
                 && !(error instanceof UnauthenticatedException refusal && refusal.isTokenSuspended());
     }
 
-    /** Returns once the spool is drained and all files are closed. */
+    /** Returns once the spool is drained and all files are closed or in lease recovery. */
     void uploadSegments(Mode firstMode, boolean isSeries) throws IOException, InterruptedException {
         ClaimFeed.Builder claim = ClaimFeed.newBuilder()
                 .setMode(firstMode)
                 .setRecorderId(owner.getRecorderId())
                 .setIsSeries(isSeries);
         String lastMessage = "";
+        boolean hasCloseStarted = false;
         do {
             boolean isClaimed = false;
             try {
@@ -89,6 +90,10 @@ final class SegmentUploader {
                 isClaimed = true;
                 claim.setMode(Mode.RESUME);
                 uploadUntilDrained();
+                // If this fails, the next claim has the file closed by lease recovery, with all of its bytes.
+                hasCloseStarted = true;
+                opener.closeFiles();
+                return;
             } catch (LeaseFsException error) {
                 opener.abortFiles();
                 boolean isRefused = error.getCode() == ErrorCode.LEASE_HELD || error.getCode() == ErrorCode.LEASE_LOST;
@@ -104,8 +109,7 @@ final class SegmentUploader {
                 }
                 lastMessage = message;
             }
-        } while (!spool.isDrained());
-        opener.closeFiles();
+        } while (hasCloseStarted || !spool.isDrained());
     }
 
     /**

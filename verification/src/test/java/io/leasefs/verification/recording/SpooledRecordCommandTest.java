@@ -24,6 +24,7 @@ import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -222,6 +223,27 @@ class SpooledRecordCommandTest {
         successor.closeInput();
         successor.waitForExit().assertSuccess();
         assertRecorded(1500);
+    }
+
+    @Test
+    void succeedsIfLeaseExpiresDuringLastClose() throws Exception {
+        RunningCommand recorder = startRecorder(1000);
+        LocalNode server = cluster.nodes().getMetadataServers().getFirst();
+        int indexLength = readIndexLength();
+        server.kill();
+        try {
+            recorder.closeInput();
+            // The segment leaves the index directly before the close.
+            waitUntil("the index has no segment", () -> readIndexLength() < indexLength);
+            recorder.sendSignal("STOP");
+        } finally {
+            cluster.nodes().startNodes(List.of(server));
+        }
+        cluster.waitUntilClosed(path);
+        recorder.sendSignal("CONT");
+
+        recorder.waitForExit().assertSuccess();
+        assertRecorded(1000);
     }
 
     @Test
@@ -600,6 +622,11 @@ class SpooledRecordCommandTest {
         var command = new ArrayList<>(List.of("sh", "-c", "head -c 1000000 /dev/zero & exec \"$@\"", "sh"));
         command.addAll(builder.command());
         return cluster.commands().startProcess(builder.command(command).redirectErrorStream(true));
+    }
+
+    private int readIndexLength() throws IOException {
+        int lengthFieldOffset = 16;
+        return ByteBuffer.wrap(Files.readAllBytes(spool.resolve("index"))).getInt(lengthFieldOffset);
     }
 
     private void waitForLength(long length) throws Exception {
