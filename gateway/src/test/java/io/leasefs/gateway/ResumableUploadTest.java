@@ -97,6 +97,36 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.readWhenClosed(path)).isEqualTo(content);
     }
 
+    /** The first creation stands for one whose response was lost, and its {@code HEAD} for the expiry of its lease. */
+    @Test
+    void creationReplacesSuspendedEmptyUploadOfSameToken() throws Exception {
+        String lostLocation = tus.createUpload("Upload-Defer-Length: 1");
+        assertThat(repeatCreation(gateway.token)).as("while it has a writer").isEqualTo(409);
+        assertThat(getOffset(tus.sendHead(first, lostLocation))).isZero();
+        String otherToken = gateway.client
+                .createToken("other" + System.nanoTime(), Set.of(Permission.RECORD), List.of("/"))
+                .revealText();
+        assertThat(repeatCreation(otherToken)).as("with another token").isEqualTo(409);
+        gateway.client.placeHold(path, "evidence");
+        assertThat(repeatCreation(gateway.token)).as("under a hold").isEqualTo(409);
+        gateway.client.liftHold(path);
+
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        assertThat(getOffset(tus.sendPatch(second, location, 0, TEXT, ""))).isEqualTo(TEXT.length);
+
+        assertThat(tus.sendPatch(first, lostLocation, 0, TEXT, "").statusCode()).isEqualTo(404);
+        assertThat(getOffset(tus.sendHead(first, location))).isEqualTo(TEXT.length);
+        assertThat(repeatCreation(gateway.token)).as("once it has bytes").isEqualTo(409);
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+    }
+
+    private int repeatCreation(String token) throws Exception {
+        String headers = "Upload-Defer-Length: 1; Authorization: Bearer " + token;
+        return gateway.sendRequest(tus.createTusRequest(second, tus.getCreationTarget(), headers)
+                        .POST(BodyPublishers.noBody()))
+                .statusCode();
+    }
+
     @Test
     void refusesRepeatedRequestInsideOneTransportStreamFrame() throws Exception {
         var stream = new ByteArrayOutputStream();

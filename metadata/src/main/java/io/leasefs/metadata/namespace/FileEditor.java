@@ -58,6 +58,13 @@ public final class FileEditor {
     }
 
     LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis) throws LeaseFsException {
+        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+                && request.getResumable()
+                && !request.getPublishOnClose()
+                && !request.hasPrecondition()) {
+            namespace.removeEmptyUpload(
+                    FilePath.parse(request.getPath()), sessions.getOwnerTokenHash(sessionId), timeMillis);
+        }
         Namespace.Target target = namespace.findFileTarget(request);
         // A trash entry needs the normalized path.
         CreateFile publication = request.getKeepIncomplete() || request.getResumable()

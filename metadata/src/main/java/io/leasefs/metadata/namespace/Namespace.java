@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
@@ -310,6 +311,23 @@ public final class Namespace {
             removeFile(existing);
         }
         linkFile(file, new Target(target.path(), target.parentId(), null), timeMillis);
+    }
+
+    /**
+     * Frees {@code path} if it has a suspended upload of {@code ownerTokenHash} without a byte. A client whose creation got no
+     * response does not know that upload's id, and repeats the creation.
+     */
+    void removeEmptyUpload(FilePath path, ByteString ownerTokenHash, long timeMillis) throws LeaseFsException {
+        if (findTarget(path, true).inode() instanceof FileInode file
+                && !file.isOpen()
+                && file.flushPoint() == 0
+                && file.upload() != null
+                && !file.upload().getIsComplete()
+                && file.upload().getOwnerTokenHash().equals(ownerTokenHash)
+                && !holds.isHeld(file)) {
+            removeChild(file, timeMillis);
+            removeFile(file);
+        }
     }
 
     /** Stores a new file, or a new state of a file. */

@@ -205,6 +205,22 @@ class UploadEditorTest {
         assertThat(resumeUpload(first, 30).hasFailure()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {LogFormat.VERSION_5, LogFormat.VERSION_6})
+    void creationReplacesSuspendedEmptyUploadSinceVersion6(int version) throws IOException {
+        driver = new StateDriver(version);
+        FileLease lease = createFile(CreateFile.newBuilder().setResumable(true));
+        fenceUpload(lease);
+        finishRecovery(lease, 0);
+
+        MetadataResponse response = driver.applyRequest(EditRequest.newBuilder()
+                .setCreate(CreateFile.newBuilder().setPath(PATH).setResumable(true)));
+        driver.reloadState();
+
+        assertThat(response.hasFailure()).isEqualTo(version == LogFormat.VERSION_5);
+        assertThat(driver.getState().getNamespace().getFileCount()).isOne();
+    }
+
     @Test
     void latestManifestWinsWithoutTrash() throws IOException {
         var request = CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true);

@@ -1,0 +1,11 @@
+# A live tus upload never started if the response to its creation was lost
+
+- **Found by:** An independent, model-run test of the clients.
+- **Symptom:** The gateway was killed between the edit of a `POST` and its response. Every retry of the stock client got 409, and it stored nothing.
+- **Cause:** A live upload takes its path at once, and only the response has its id.
+- **Fix:** From log version 6 on, the creation of a live upload removes a suspended, empty upload of the same token at its path. Returning the
+  existing URL was rejected: two clients that share a token could then mix their streams in one file.
+- **Cost:** The client waits until the first lease has ended, 30 or 60 s by default, and its source loses what it cannot buffer. tus has no key that
+  tells a retry from a second client, so an upload that still has a writer must keep its path. A client that sends no byte for `idle.timeout` can lose
+  its path to another one with the same token.
+- **Test:** `ResumableUploadTest#creationReplacesSuspendedEmptyUploadOfSameToken` and `UploadEditorTest#creationReplacesSuspendedEmptyUploadSinceVersion6`.
