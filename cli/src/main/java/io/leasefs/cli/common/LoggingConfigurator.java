@@ -35,6 +35,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
             rootLogger.addAppender(createAppender(context));
             // Protobuf warns about the age of JRaft's generated code.
             context.getLogger("com.google.protobuf").setLevel(Level.ERROR);
+            // Netty logs a stack trace if a stopping server closes a gRPC call after gRPC's threads have ended.
+            context.getLogger("io.netty.util.concurrent.DefaultPromise.rejectedExecution")
+                    .setLevel(Level.OFF);
         }
         if (!level.isGreaterOrEqual(Level.INFO)) {
             TRAFFIC_LOGGERS.forEach(name -> context.getLogger(name).setLevel(Level.INFO));
