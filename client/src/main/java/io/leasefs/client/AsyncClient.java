@@ -525,6 +525,10 @@ public final class AsyncClient {
         return MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
     }
 
+    long getNanoTime() {
+        return metadataLoop.getEventLoop().getNanoTime();
+    }
+
     MetadataClient getMetadata() {
         return metadata;
     }

@@ -62,7 +62,7 @@ public final class ResolvedListing {
     /** Fails if the length of an open file is unknown after the operation timeout. */
     public ListingPage listPage(PageSource source) throws IOException {
         Duration timeout = client.pickReaderGroup().getOperationTimeout();
-        long startNanos = System.nanoTime();
+        long startNanos = client.getNanoTime();
         ListingPage page = source.readPage();
         Map<Long, Long> earlierLengths = Map.of();
         for (int roundCount = 1; ; roundCount++) {
@@ -72,7 +72,7 @@ public final class ResolvedListing {
             }
             ListingPage nextPage = source.readPage();
             Set<EntryKey> nextKeys = listKeys(nextPage);
-            long elapsedNanos = System.nanoTime() - startNanos;
+            long elapsedNanos = client.getNanoTime() - startNanos;
             boolean isStable = page.hasMore() == nextPage.hasMore() && nextKeys.equals(listKeys(page));
             if (isStable || (roundCount >= MIN_ROUND_COUNT && elapsedNanos >= MIN_REPETITION_NANOS)) {
                 Map<Long, Long> selectedLengths = selectLengths(page, nextKeys, earlierLengths, lengths);
