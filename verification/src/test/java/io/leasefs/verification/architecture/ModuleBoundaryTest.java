@@ -37,7 +37,7 @@ class ModuleBoundaryTest {
                     "cli|http|gateway|monitoring|mount",
                     "protocol\\.(transport|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
-                    "metadata\\.(raft|audit\\.(AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",
+                    "metadata\\.(raft|audit\\.(AuditArchive|AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",
                     "chunkserver\\.volume\\.DirectoryProbe",
                     "chunkserver\\.(ChunkServerNode|disk\\.(LocalDisk|MappedFiles|DirectoryLock|SpaceErrors))")
             + ")([.$].*)?");
