@@ -8,6 +8,9 @@
 **Fix.** A command that judges the members waits 5 s for each, as the status page does. A search for the leader begins with 300 ms, and adds half of the time
 that it has taken so far, so a paused follower delays nothing and a paused leader little.
 
-**Cost.** `admin status` takes 5 s while a member is paused or its packets are dropped.
+**The first fix caused a wrong answer,** found by an independent, model-run test of it. One poll that a paused member delayed by 4 s counted as the stable period of
+`wait-until-safe`, which then judged by the leader's status from before. Now the judged status must be requested after the period, and a poll above 2 s starts the period again.
+
+**Cost.** `admin status` takes 5 s while a member is paused or its packets are dropped. `wait-until-safe` takes one more poll, and fails with a round trip above about 400 ms.
 
 **Test.** `DistantMemberTest`.

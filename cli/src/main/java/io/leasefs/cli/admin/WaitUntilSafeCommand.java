@@ -2,6 +2,7 @@ package io.leasefs.cli.admin;
 
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
@@ -22,6 +23,9 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
      */
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(3);
 
+    /** A member that takes longer was paused, and the other members' answers are outdated by then. */
+    private static final Duration MAX_POLL_DURATION = Duration.ofSeconds(2);
+
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait (default: 30m).")
     Duration timeout = Duration.ofMinutes(30);
 
@@ -32,24 +36,36 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
 
     @Override
     void runWithConnection(AdminConnection connection) throws IOException, InterruptedException {
+        printResult(waitUntilSafe(connection));
+    }
+
+    /** Returns the leader's status. */
+    ClusterStatus waitUntilSafe(AdminConnection connection) throws IOException, InterruptedException {
         var deadline = new Deadline(timeout, POLL_INTERVAL);
-        var stablePeriod = new Deadline(STABLE_PERIOD);
         Optional<ClusterStatus> leader = connection.fetchGroupStatus().findLeaderStatus();
+        var stablePeriod = new Deadline(STABLE_PERIOD);
+        boolean isLeaderStatusAfterPeriod = false;
         while (true) {
             Thread.sleep(POLL_INTERVAL);
+            boolean isPollAfterPeriod = stablePeriod.hasExpired();
+            var pollDeadline = new Deadline(MAX_POLL_DURATION);
             GroupStatus group = connection.fetchGroupStatus();
             List<String> problems = leader.map(status -> isMetadataOnly
                             ? Redundancy.listMemberProblems(status, group)
                             : Redundancy.listProblems(status, group))
                     .orElseGet(() -> List.of("there is no leader" + group.describeProblems()));
+            if (problems.isEmpty() && pollDeadline.hasExpired()) {
+                problems = List.of("a metadata server needs more than %s to answer"
+                        .formatted(Units.formatDuration(MAX_POLL_DURATION)));
+            }
             if (!problems.isEmpty()) {
                 deadline.waitForNextPoll(String.join("; ", problems));
                 stablePeriod = new Deadline(STABLE_PERIOD);
-            } else if (stablePeriod.hasExpired()) {
-                printResult(leader.orElseThrow());
-                return;
+            } else if (isLeaderStatusAfterPeriod) {
+                return leader.orElseThrow();
             }
             leader = group.findLeaderStatus();
+            isLeaderStatusAfterPeriod = isPollAfterPeriod && problems.isEmpty();
         }
     }
 

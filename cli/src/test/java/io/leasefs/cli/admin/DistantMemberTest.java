@@ -1,6 +1,7 @@
 package io.leasefs.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.Protocols;
@@ -14,11 +15,15 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.StorageStatus;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,29 +68,70 @@ final class DistantMemberTest {
         }
     }
 
+    @Test
+    void clusterWithADistantFollowerIsSafe() throws Exception {
+        startMembers(addresses.getFirst());
+
+        try (var connection = new AdminConnection(config)) {
+            assertThat(new WaitUntilSafeCommand()
+                            .waitUntilSafe(connection)
+                            .getServer()
+                            .getAddress())
+                    .isEqualTo(addresses.getFirst());
+        }
+    }
+
+    @Test
+    void pauseOfAMemberDoesNotCountAsAStablePeriod() throws Exception {
+        // The view becomes incomplete during the second poll, which one member delays.
+        startMembers(
+                addresses.getFirst(),
+                pollIndex -> Duration.ofSeconds(pollIndex == 1 ? 4 : 0),
+                pollIndex -> pollIndex < 2);
+        var command = new WaitUntilSafeCommand();
+        command.timeout = Duration.ofSeconds(6);
+
+        try (var connection = new AdminConnection(config)) {
+            assertThatThrownBy(() -> command.waitUntilSafe(connection)).hasMessageContaining("timed out");
+        }
+    }
+
     private void startMembers(String leaderAddress) throws IOException {
+        startMembers(leaderAddress, _ -> DISTANT_DELAY, _ -> true);
+    }
+
+    /** Both functions take the index of the poll. */
+    private void startMembers(String leaderAddress, IntFunction<Duration> lastMemberDelay, IntPredicate isViewComplete)
+            throws IOException {
         for (String address : addresses) {
             MetadataServerStatus.Builder server = MetadataServerStatus.newBuilder()
                     .setAddress(address)
                     .addAllMemberAddresses(addresses)
+                    .setLeaderAddress(leaderAddress)
                     .setIsLeader(address.equals(leaderAddress));
             startMember(
                     address,
-                    MetadataResponse.newBuilder()
-                            .setClusterStatus(ClusterStatus.newBuilder().setServer(server))
+                    pollIndex -> MetadataResponse.newBuilder()
+                            .setClusterStatus(ClusterStatus.newBuilder()
+                                    .setServer(server)
+                                    .setStorage(StorageStatus.newBuilder()
+                                            .setIsViewComplete(isViewComplete.test(pollIndex))))
                             .build(),
-                    address.equals(addresses.getLast()) ? DISTANT_DELAY : Duration.ZERO);
+                    address.equals(addresses.getLast()) ? lastMemberDelay : _ -> Duration.ZERO);
         }
     }
 
-    private void startMember(String address, MetadataResponse response, Duration delay) throws IOException {
+    private void startMember(String address, IntFunction<MetadataResponse> response, IntFunction<Duration> delay)
+            throws IOException {
         EventLoop loop = loopPool.getLoops().getFirst();
         SocketNetwork network = config.createNetwork();
         networks.add(network);
+        var pollCount = new AtomicInteger();
         network.listen(Protocols.METADATA, () -> loop, connection -> new ConnectionListener<>() {
             @Override
             public void onMessage(MetadataRequest request, ByteBuf payload) {
-                loop.schedule(delay.toNanos(), () -> connection.send(response));
+                int pollIndex = pollCount.getAndIncrement();
+                loop.schedule(delay.apply(pollIndex).toNanos(), () -> connection.send(response.apply(pollIndex)));
             }
 
             @Override
