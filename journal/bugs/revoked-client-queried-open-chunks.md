@@ -1,14 +1,14 @@
-# A revoked client could query the length of an open chunk
+# A revoked client can query the length of an open chunk (open)
 
 Known from the design.
 
-**Cause.** A query accepted a grant of any age, because a watch lasts as long as its chunk is open.
+**Cause.** A query accepts a grant of any age, because a watch lasts as long as its chunk is open.
 
-**Fix.** A query checks the grant's expiry, and a watch checks it before each view. The client then opens the watch again at once, with the grant of its latest list.
+**Failed attempt.** A query checked the grant's expiry, a watch checked it before each view, and the client reopened the watch with its latest grant. That worked for
+this release's clients. An independent, model-run test of the upgrade then found that every follower of 0.2.0 froze silently within 60 s: it keeps a chunk's first grant for
+all its queries. That is worse than the leak, so the change was undone.
 
-**Cost.** One more round trip per watched chunk every 30 to 60 s. A follower of an earlier release sees that one flush up to 1 s later.
+**Why it stays.** On the wire, a valid follower of 0.2.0 and a revoked client send the same query. A flag for new clients would not bind an adversary. The check can return in
+the first release that need not serve followers of 0.2.0 during its upgrade; those of 0.3.0 already query with their latest grant.
 
-**Limit.** A chunk server that is cut off from the leader learns of no revocation. Unlike reads, its queries go on after 150 s: only a head knows
-the exact length, so refusing them would block every `stat` of its files while their writers continue.
-
-**Tests.** `GrantTest.refusesQueryWithExpiredGrant` and `AccessControlTest.revokedFollowerStopsSeeingFlushesAndOtherFollowerSeesEachAtOnce`.
+**Test.** `GrantTest.refusesQueryWithExpiredGrant` is expected to fail.
