@@ -1,4 +1,4 @@
-# After frequent appends, a lost append answered for a new one
+# After frequent appends, a lost append can answer for a new one (partly fixed)
 
 **Found by** an independent, model-run test of [epochs from the clock](reissued-id-read-as-the-lost-file.md). A file had 400 appends in a minute. All metadata servers
 started from old directories, and took another append before they detected the loss. Reads then returned either append.
@@ -10,6 +10,10 @@ of 32,768 to 65,535. A lost log that stayed in its term took steps of one. One t
 
 **Cost.** One field in an edit, and up to a million file ids in the leader's memory. A step at every grant would use up the 32 bits of an epoch. These last for
 about 45,000 terms in which the file is ahead of the clock, and then the step is one again.
+
+**Open: appends that began after the copy.** An independent, model-run test of this fix copied the directory while the file's epoch was behind the clock. 250 quick appends then took the lost log
+ahead of the clock. The new grant took no step, fell within their epochs, and `cat` returned a lost chunk. A new file with a reissued id takes no step either. A step at every first grant of a term
+would narrow this, but gives up the certainty of the clock for slow appends. It was not tried. `keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy` is expected to fail.
 
 **Open: a clock that is set back.** If a snapshot of the machines also restores the clock, a new file can get a lost file's id in the same second, and so its epoch. A random
 offset at each creation would make that rare, but would replace the certainty that a correct clock gives by the same small chance, for every start from old directories. The complete fix logs

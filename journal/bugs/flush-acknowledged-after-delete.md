@@ -21,6 +21,7 @@ gets the error. Until all metadata servers are upgraded, a retry does not wait.
 **Not part of the promise.** Other clients see the delete when it commits. Expiry from the trash has no caller that it could answer.
 
 **On real processes,** with the chunk servers cut off from the metadata servers: before, the delete succeeded and the next flush was acknowledged, with and without a failover.
+Now the delete fails with `OUTCOME_UNKNOWN`, or succeeds once the servers are reachable again, and the flush fails.
 
 **Tests.** In `OpenFileNamespaceTest`, these failed before: `deleteDoesNotSucceedWhileWriterCanFlush`, `overwriteThatCannotFenceAbandonsItsLease`,
 `retryAtRestartedLeaderWaitsForFences`, `moveToTrashWaitsForFencesOfRecoveryThatHasJustStarted`, `emptyingTheTrashWaitsForFences` and

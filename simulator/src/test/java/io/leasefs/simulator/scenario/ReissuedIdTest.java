@@ -185,6 +185,23 @@ class ReissuedIdTest {
     }
 
     @Test
+    @ExpectedFailure("an old log whose epoch is behind the clock takes no step, although the lost log ran ahead")
+    void keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy() throws IOException {
+        SimulatedClient client = cluster.createClient();
+        client.createFile(PATH).closeFile();
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        for (int index = 0; index < 100; index++) {
+            client.appendFile(PATH).closeFile();
+        }
+        long lastLostEpoch = cluster.getFile(PATH).epoch();
+        startFromImage(oldImage, 0);
+
+        cluster.createClient().appendFile(PATH).closeFile();
+
+        assertThat(cluster.getFile(PATH).epoch()).isGreaterThan(lastLostEpoch + 1);
+    }
+
+    @Test
     void onlyFirstGrantOfTermTakesAStep() throws IOException {
         SimulatedClient client = cluster.createClient();
         client.createFile(PATH).closeFile();
