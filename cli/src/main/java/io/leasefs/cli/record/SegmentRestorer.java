@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentRestorer {
     /** The distance between the flush targets of a restored segment. Each flush frees space in the spool. */
-    private static final int FLUSH_DISTANCE_BYTES = 4 << 20;
+    static final int FLUSH_DISTANCE_BYTES = 4 << 20;
 
     private final SpoolLog log;
     private final List<Segment> segments = new ArrayList<>();

@@ -73,6 +73,8 @@ final class StreamSplitter {
             boolean isUndecided = segment.record.hasRestartOffset()
                     && restartOffset >= segment.record.getCheckpoint().getOffset();
             restoreStream(segment, isUndecided ? restartOffset : restoredEndOffset);
+            // The scan of a backlog can take seconds, which are no pause of the input.
+            schedule.recordInput(0, monotonicMillis.getAsLong());
         }
     }
 
@@ -82,7 +84,18 @@ final class StreamSplitter {
         stream = restoredStream;
         while (restoredStream.scanner.scanStoredBytes(spool.getLog(), restartOffset)) {
             handleScanResults(restoredStream);
+            long offset =
+                    isHeaderless(restoredStream) ? restoredStream.scanner.getBoundary() : restoredStream.entryBoundary;
+            if (offset - restoredStream.lastTargetOffset >= SegmentRestorer.FLUSH_DISTANCE_BYTES
+                    && !restoredStream.segment.record.getIsRemainder()) {
+                addFlushTarget(restoredStream, offset);
+            }
         }
+    }
+
+    private void addFlushTarget(LiveStream live, long offset) {
+        live.lastTargetOffset = offset;
+        spool.addFlushTarget(live.segment, new FlushTarget(offset, selectCheckpoint(live, offset)));
     }
 
     /** Stores the remaining bytes of {@code bytes}. If that fails, they are not consumed, and a retry continues. */
@@ -111,7 +124,7 @@ final class StreamSplitter {
         if (stopDeadlineMillis != Long.MAX_VALUE
                 && !isStopped
                 && (live == null
-                        || (live.isRestored && live.check == null)
+                        || (live.segment.record.getIsRemainder() && live.check == null)
                         || nowMillis >= stopDeadlineMillis
                         || !schedule.mayKeyFrameFollow(live.scanner.getFormat(), nowMillis))) {
             stopAtOffset(live == null ? 0 : live.scanner.getBoundary());
@@ -123,8 +136,7 @@ final class StreamSplitter {
                     ? live.scanner.getBoundary()
                     : live.entryBoundary;
             if (offset > live.lastTargetOffset) {
-                live.lastTargetOffset = offset;
-                spool.addFlushTarget(live.segment, new FlushTarget(offset, selectCheckpoint(live, offset)));
+                addFlushTarget(live, offset);
                 schedule.recordFlush(nowMillis);
                 reportUnsplittableInput(live);
             }

@@ -30,6 +30,7 @@ abstract class SimulatedRecorder {
     final Map<Long, ByteString> filesById = new LinkedHashMap<>();
     final List<String> paths = new ArrayList<>();
     FlushSchedule.Settings flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, false);
+    long spoolBytes = 1 << 20;
     long nowMillis;
     long lastFileId;
     SpoolDirectory spoolDirectory;
@@ -42,7 +43,7 @@ abstract class SimulatedRecorder {
     @BeforeEach
     void startRecorder() throws IOException {
         spoolDirectory = openSpoolDirectory();
-        spool = new Spool(spoolDirectory, "cluster", NAMES.pattern(), 1 << 20);
+        spool = new Spool(spoolDirectory, "cluster", NAMES.pattern(), spoolBytes);
         splitter = new StreamSplitter(spool, NAMES, flushSettings, this::readWallClock, () -> nowMillis);
     }
 

@@ -80,6 +80,66 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4 + " -frag_duration 200000", " -cluster_size_limit 5000" + MATROSKA})
+    void stopBeforeFirstReadAfterCrashWaitsForKeyFrame(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == 65) {
+                restartRecorder();
+                splitter.requestStop();
+                splitter.runTimers();
+            }
+            if (splitter.isStopped()) {
+                finishRecording();
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
+    @Test
+    void stopAfterCrashEndsOnceInputIsIdle() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
+        for (int step = 0; step < 65; step++) {
+            addStep(clip, step);
+        }
+        restartRecorder();
+        splitter.requestStop();
+        nowMillis += 2000;
+        splitter.runTimers();
+
+        assertThat(splitter.isStopped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstFlushAfterRestartFreesPartOfFullSpool(boolean isVideo) throws Exception {
+        byte[] block = isVideo ? Clips.encodeClip(1, H264_AND_AAC + MPEG_TS) : CONTENT.generateBytes(0, 100_000);
+        spoolBytes = 40 << 20;
+        restartRecorder();
+        ByteString input = ByteString.EMPTY;
+        while (spool.hasSpace()) {
+            splitter.addBytes(ByteBuffer.wrap(block));
+            input = input.concat(ByteString.copyFrom(block));
+        }
+        restartRecorder();
+        nowMillis += 1000;
+        splitter.runTimers();
+        Segment segment = requireNonNull(spool.findLiveSegment());
+
+        flushFile(segment, requireNonNull(spool.waitForFlushTarget(segment, Duration.ofMillis(1))));
+
+        assertThat(segment.acknowledgedOffset).isLessThan(spoolBytes / 2);
+        assertThat(spool.hasSpace()).isTrue();
+        finishRecording();
+        assertThat(List.copyOf(filesById.values()).equals(List.of(input))).isTrue();
+    }
+
+    @ParameterizedTest
     @CsvSource({"25,100,false,0", "175,1000,false,0", "175,1000,true,100"})
     void repeatsFramesAfterCrashOnlyIfFlushesMayFallBetweenKeyFrames(
             int keyFrameInterval, int flushMillis, boolean mayFlushBetweenKeyFrames, int minRepeatedCount)
