@@ -7,6 +7,9 @@ had returned by its end. A target whose only disk was offline had no space, whic
 
 **Fix.** A pass counts only if every server and disk was available throughout.
 
+An independent, model-run test of that fix found a gap: for up to 5 s a disk fails its checks but is not offline, and its server reports no space. A heartbeat
+now says so. The trash's purger waits for it too; by reading, it could have evicted if that disk had the free space.
+
 **Cost.** A rebalance ends up to `dead.server.timeout` later after a disk has failed.
 
-**Tests.** `RebalanceTest.passWithoutTheTargetDoesNotEndTheRebalance` and `waitsForOfflineDiskOfTheTarget`.
+**Tests.** `RebalanceTest.passWithoutTheTargetDoesNotEndTheRebalance`, `waitsForOfflineDiskOfTheTarget` and `waitsForFailingDiskOfTheTarget`; `ClusterSpaceTest`.

@@ -247,6 +247,8 @@ public final class VolumeSet {
                         .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes())
                         .setMaxDiskAvailableBytes(
                                 Math.max(usage.getMaxDiskAvailableBytes(), volume.getAvailableBytes()));
+            } else if (!volume.isFailed()) {
+                usage.setHasFailingDisk(true);
             }
         }
         if (checkReplicaLimit()) {

@@ -119,7 +119,8 @@ final class Rebalancer {
                                 .filter(ChunkServerTable::isInService)
                                 .count()
                 && balancesByServer.keySet().stream()
-                        .noneMatch(scope.directory().getOfflineDisks()::hasOfflineDisk);
+                        .noneMatch(server -> server.getUsage().getHasFailingDisk()
+                                || scope.directory().getOfflineDisks().hasOfflineDisk(server));
     }
 
     private void computeBalances() {

@@ -113,6 +113,20 @@ class RebalanceTest extends ScenarioFixture {
         assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
     }
 
+    /** A disk fails its checks for some seconds before it is offline. At this rate, no move is in flight then. */
+    @Test
+    void waitsForFailingDiskOfTheTarget() throws IOException {
+        SimulatedChunkServer newServer = addServerToThreeRacks("rack-4");
+        setRebalanceRate(CHUNK_BYTES / 16);
+        waitUntil(() -> !newServer.getReportedReplicas().isEmpty(), 10);
+        runForSeconds(8);
+
+        getDisk(newServer).setFailed(true);
+        runForSeconds(8);
+
+        assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isTrue();
+    }
+
     @Test
     void keepsThreeReplicasWhenDeletesOfDeposedLeaderArriveLate() throws IOException {
         addServerToThreeRacks("rack-4");
