@@ -151,7 +151,8 @@ final class FileSystemTest {
         output.writeBytes("flushed");
         output.hsync();
         var _ = listWhileServersPause(file, listing -> {
-            fileSystem.delete(file, false);
+            // The paused servers cannot confirm the fence of the writer.
+            assertThatThrownBy(() -> fileSystem.delete(file, false)).hasMessageContaining("was deleted or replaced");
             assertThatThrownBy(listing::get).hasCauseInstanceOf(FileNotFoundException.class);
         });
         output.abort();

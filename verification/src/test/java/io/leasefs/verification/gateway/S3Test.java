@@ -2,6 +2,7 @@ package io.leasefs.verification.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,6 +10,8 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.OutcomeUnknownException;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.S3Credentials;
 import io.leasefs.testkit.Conditions;
@@ -167,7 +170,12 @@ final class S3Test {
                 response = startListing(client.getS3Credentials(), bucket + "?prefix=d%2F");
                 // A listing waits 1 s for the lengths, and a writer seals its silent chunks after 4 s.
                 Thread.sleep(2000);
-                client.renamePath(sourcePath, targetPath, true);
+                try {
+                    client.renamePath(sourcePath, targetPath, true);
+                } catch (OutcomeUnknownException _) {
+                    // The paused servers cannot confirm the fence of a replaced file.
+                    assertThatThrownBy(() -> client.getStatus(sourcePath)).isInstanceOf(NotFoundException.class);
+                }
             } finally {
                 for (LocalNode server : chunkServers) {
                     server.resume();
