@@ -41,6 +41,7 @@ import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +57,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class MetadataServer implements LogStateMachine, OverviewCollector.Source {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+    private static final Duration LOG_CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BACKUP_RETRY_DELAY = Duration.ofMillis(100);
     private static final String LOST_REVOCATION_MESSAGE =
             "the leader's log may lack this token's revocation; use the root token";
 
@@ -275,7 +278,10 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             callback.accept(Responses.wrapFailure(
                     LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.getAdmin().hasReadBackup()) {
-            startBackup(leader, request.getAdmin().getReadBackup(), callback);
+            startBackup(
+                    request.getAdmin().getReadBackup(),
+                    loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos(),
+                    callback);
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {
             editLog.transferLeadership(request.getAdmin().getTransferLeadershipAddress(), callback);
         } else if (request.getAdmin().hasSetMembers()) {
@@ -315,18 +321,32 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 .thenAcceptAsync(callback, loop);
     }
 
-    private void startBackup(Leader currentLeader, ReadBackup request, Consumer<MetadataResponse> callback) {
+    /** Refuses an image that may lack acknowledged edits, because it could replace a complete backup. */
+    private void startBackup(ReadBackup request, long deadlineNanos, Consumer<MetadataResponse> callback) {
+        Leader currentLeader = leader;
+        if (currentLeader == null) {
+            callback.accept(Responses.NOT_LEADER);
+            return;
+        }
         currentLeader.awaitReadBarrier(isConfirmed -> {
-            Failure refusal =
-                    isConfirmed && currentLeader.equals(leader) ? getStorage().findServiceRefusal() : null;
+            if (!isConfirmed || !currentLeader.equals(leader)) {
+                callback.accept(Responses.NOT_LEADER);
+                return;
+            }
+            Failure refusal = getStorage().findServiceRefusal();
             if (refusal != null) {
-                // The image would lack acknowledged edits, and may replace a complete backup.
                 callback.accept(Responses.wrapFailure(refusal));
-            } else if (isConfirmed) {
+            } else if (getStorage().getLeader().isLogConfirmed()) {
                 StateSnapshot snapshot = state.takeBackupSnapshot();
                 editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
+            } else if (loop.getNanoTime() - deadlineNanos < 0) {
+                loop.schedule(BACKUP_RETRY_DELAY.toNanos(), () -> startBackup(request, deadlineNanos, callback));
             } else {
-                callback.accept(Responses.NOT_LEADER);
+                callback.accept(
+                        Responses.wrapFailure(
+                                LeaseFsException.createFailure(
+                                        ErrorCode.UNAVAILABLE,
+                                        "no chunk server has confirmed this leader's log, so it may be an old copy; start a chunk server")));
             }
         });
     }

@@ -156,6 +156,20 @@ final class OperatorDecisionTest {
         assertThat(fixture.verifyFile("/new", CONTENT)).isEqualTo(FILE_BYTES);
     }
 
+    @Test
+    void backupNeedsChunkServerThatConfirmsLog() throws Exception {
+        Path backup = Files.writeString(fixture.nodes.getDirectory().resolve("earlier-backup"), "earlier");
+        LocalCluster.killNodes(fixture.nodes.getChunkServers());
+        metadataServer.kill();
+        fixture.nodes.startNode(metadataServer);
+
+        fixture.runCommand("admin", "backup", backup.toString()).assertFailure("no chunk server has confirmed");
+        assertThat(backup).hasContent("earlier");
+
+        fixture.nodes.startNode(fixture.nodes.getChunkServers().getFirst());
+        fixture.runCommand("admin", "backup", backup.toString()).assertSuccess();
+    }
+
     private Path writeClientConfig(Token token) throws Exception {
         Path rootConfig = fixture.nodes.getClientConfigFile();
         return Files.writeString(
