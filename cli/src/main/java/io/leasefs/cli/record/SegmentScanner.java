@@ -145,6 +145,11 @@ final class SegmentScanner implements SplitListener {
         splitReplacementsByOffset.clear();
     }
 
+    /** See {@link BoundaryScanner#forceBoundary}. */
+    void forceBoundary() {
+        scanner.forceBoundary();
+    }
+
     long getBoundary() {
         return streamStartOffset + scanner.getBoundary();
     }

@@ -152,8 +152,17 @@ final class StreamSplitter {
         stopDeadlineMillis = monotonicMillis.getAsLong() + FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
     }
 
-    /** Returns whether the bytes after the last boundary fill so much of the spool that no upload can make room. */
+    /** Forces a boundary if the spool is full without one, and returns whether no upload can make room even then. */
     synchronized boolean exceedsSpool() {
+        LiveStream live = stream;
+        if (live != null && !live.segment.record.getIsRemainder() && isFullWithoutBoundary()) {
+            live.scanner.forceBoundary();
+            handleScanResults(live);
+        }
+        return isFullWithoutBoundary();
+    }
+
+    private boolean isFullWithoutBoundary() {
         return stream != null
                 && stream.check == null
                 && stream.lastTargetOffset >= stream.scanner.getBoundary()

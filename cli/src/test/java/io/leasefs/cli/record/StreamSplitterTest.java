@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -581,6 +582,37 @@ class StreamSplitterTest extends SimulatedRecorder {
                 .singleElement()
                 .satisfies(file -> assertThat(file.size() % 188).isZero());
         assertThat(decodeAllFiles()).isNotEmpty().isSubsetOf(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesIfPauseAfterFullPacketFillsSpool(boolean restartsWhenFull) throws Exception {
+        ByteString clip = ByteString.copyFrom(Clips.encodeClip(2, H264_AND_AAC + MPEG_TS));
+        // The pause follows the full second packet of a key frame.
+        int pauseOffset = Clips.findVideoFrames(clip.toByteArray()).get(25) + 2 * 188;
+        ByteString nullPacket = ByteString.fromHex("471fff10" + "ff".repeat(184));
+        ByteString stream = clip.substring(0, pauseOffset)
+                .concat(ByteString.copyFrom(Collections.nCopies(20_000, nullPacket)))
+                .concat(clip.substring(pauseOffset));
+        for (int offset = 0; offset < stream.size(); offset += 10_000) {
+            if (restartsWhenFull && !spool.hasSpace()) {
+                restartRecorder();
+            }
+            for (int second = 0; !spool.hasSpace(); second++) {
+                assertThat(splitter.exceedsSpool()).isFalse();
+                assertThat(second).isLessThan(10);
+                nowMillis += 1000;
+                splitter.runTimers();
+                uploadSpool();
+            }
+            splitter.addBytes(stream.substring(offset, Math.min(stream.size(), offset + 10_000))
+                    .asReadOnlyByteBuffer());
+        }
+        finishRecording();
+
+        assertThat(ByteString.copyFrom(filesById.values()).size()).isGreaterThanOrEqualTo(stream.size());
+        assertThat(restartsWhenFull || List.copyOf(filesById.values()).equals(List.of(stream)))
+                .isTrue();
     }
 
     @Test
