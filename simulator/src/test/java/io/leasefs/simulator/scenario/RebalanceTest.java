@@ -123,8 +123,12 @@ class RebalanceTest extends ScenarioFixture {
 
         getDisk(newServer).setFailed(true);
         runForSeconds(8);
-
         assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isTrue();
+        getDisk(newServer).setFailed(false);
+        setRebalanceRate(4L * CHUNK_BYTES);
+
+        waitForEndOfRebalance();
+        assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
     }
 
     @Test
