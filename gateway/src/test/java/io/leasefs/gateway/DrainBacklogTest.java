@@ -16,10 +16,18 @@ class DrainBacklogTest {
 
     @Test
     void storesPipelinedUploadsThatOutlastTheDrain() throws Exception {
+        checkBacklogIsStored("", Duration.ofSeconds(20));
+    }
+
+    /** An outage beyond the client's timeouts fails an upload whether or not its gateway stops. */
+    @Test
+    void waitsForTheBacklogAsLongAsTheClientTimeoutsAllow() throws Exception {
+        checkBacklogIsStored("flush.timeout=10m\noperation.timeout=10m", Duration.ofMinutes(1));
+    }
+
+    private static void checkBacklogIsStored(String settings, Duration outageDuration) throws Exception {
         try (var gateway = new EmbeddedGateways(false)) {
-            // An outage beyond the client's timeouts fails an upload whether or not its gateway stops.
-            try (AutoCloseable _ =
-                            gateway.overrideSettings("drain.timeout=10ms\nflush.timeout=10m\noperation.timeout=10m");
+            try (AutoCloseable _ = gateway.overrideSettings("drain.timeout=10ms\n" + settings);
                     RawConnection connection = gateway.openConnection()) {
                 connection.writeText(formatUpload(gateway, 0, "Transfer-Encoding: chunked\r\n"));
                 connection.readStatus();
@@ -33,7 +41,7 @@ class DrainBacklogTest {
                     gateway.getNode().close();
                 });
                 // A drain that waits for its input can end only after the restart.
-                shutdown.join(Duration.ofMinutes(1));
+                shutdown.join(outageDuration);
                 gateway.cluster.restartChunkServers();
                 shutdown.join();
             }
