@@ -125,6 +125,7 @@ class RebalanceTest extends ScenarioFixture {
         runForSeconds(8);
         assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isTrue();
         getDisk(newServer).setFailed(false);
+        waitForReplication("/closed");
         setRebalanceRate(4L * CHUNK_BYTES);
 
         waitForEndOfRebalance();
