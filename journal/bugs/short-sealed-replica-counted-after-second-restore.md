@@ -24,6 +24,10 @@ first (`ExtentReporter`). The leader compares it with the log, and has a short o
 after each failover or restart. By calculation a pass over 376,000 replicas takes 6.5 hours, and 2,500 servers give the leader 40,000 lookups per second;
 neither was measured. A short replica counts until the pass reaches it, and a chunk server of 0.2.0 makes no pass.
 
+**Still open.** An independent, model-run test of this fix showed that window on real processes: `fsck` and `wait-until-safe` exited with 0 during it
+(`shortSealedReplicaDoesNotCountBehindManyNewerReplicas`, an expected failure). Letting them wait for the pass was rejected, because each step of a rolling restart
+begins a new one, for as long as replicas from before the restore exist. A pass that is needed once per generation needs a durable record of its end; that was not built.
+
 **Rejected.** A length in the full reports changes the catalog of both stores, and slows every failover. A check of only the files that a restore recovered
 misses the backup that lists the chunk as sealed.
 

@@ -639,9 +639,23 @@ class RestoreTest {
     /** No recovery asks the replicas, because the last backup has the file as closed. */
     @Test
     void shortSealedReplicaDoesNotCountIfTheBackupListsItsChunkAsSealed() throws IOException {
+        checkShortReplicaIsReplacedWithinAMinute(0);
+    }
+
+    @Test
+    // XF @ExpectedFailure("a short replica counts until its server has checked those of all newer files, 16 per
+    // second")
+    void shortSealedReplicaDoesNotCountBehindManyNewerReplicas() throws IOException {
+        checkShortReplicaIsReplacedWithinAMinute(1200);
+    }
+
+    private void checkShortReplicaIsReplacedWithinAMinute(int newerFileCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
         writer = writerClient.createFile(PATH);
         flushBytes(1000);
+        for (int index = 0; index < newerFileCount; index++) {
+            writerClient.writeFile("/newer-" + index, new byte[1]);
+        }
         ByteString olderBackup = cluster.takeBackup();
         SimulatedChunkServer server = cluster.getPipeline(PATH).getLast();
         var snapshot = ScenarioFixture.getDisk(server).takeSnapshot();
