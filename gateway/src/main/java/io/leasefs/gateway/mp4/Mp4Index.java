@@ -6,11 +6,14 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.leasefs.gateway.mp4.Mp4Track.Samples;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The complete fragments in a prefix of a fragmented MP4 file. */
 public final class Mp4Index {
     private static final int MAX_REFERENCE_COUNT = 0xFFFF;
+    private static final long MAX_REFERENCE_DURATION = 0xFFFF_FFFFL;
     private static final int SIDX_HEADER_BYTES = 40;
     private static final int REFERENCE_BYTES = 12;
     private static final int VERSION_1 = 1 << 24;
@@ -65,8 +68,10 @@ public final class Mp4Index {
      */
     public ByteBuffer encodeSegmentIndex() {
         ByteBuffer boxes = ByteBuffer.allocate(tracks.stream()
-                .mapToInt(track -> listSamples(track).size())
-                .map(count -> SIDX_HEADER_BYTES * Math.ceilDiv(count, MAX_REFERENCE_COUNT) + REFERENCE_BYTES * count)
+                .map(this::listSamples)
+                .mapToInt(allSamples -> SIDX_HEADER_BYTES
+                                * countReferencesByFirstIndex(allSamples).size()
+                        + REFERENCE_BYTES * allSamples.size())
                 .sum());
         tracks.forEach(track -> encodeTrack(track, boxes));
         return boxes.flip();
@@ -94,10 +99,11 @@ public final class Mp4Index {
         List<Samples> allSamples = listSamples(track);
         int count = allSamples.size();
         long[] times = listSeekTimes(allSamples);
+        Map<Integer, Integer> referenceCountsByFirstIndex = countReferencesByFirstIndex(allSamples);
         for (int index = 0; index < count; index++) {
             Samples samples = allSamples.get(index);
-            if (index % MAX_REFERENCE_COUNT == 0) {
-                int referenceCount = Math.min(MAX_REFERENCE_COUNT, count - index);
+            Integer referenceCount = referenceCountsByFirstIndex.get(index);
+            if (referenceCount != null) {
                 int boxBytes = SIDX_HEADER_BYTES + REFERENCE_BYTES * referenceCount;
                 long firstOffset = boxes.remaining() - boxBytes + samples.fragmentOffset() - headerLength;
                 boxes.putInt(boxBytes)
@@ -111,9 +117,31 @@ public final class Mp4Index {
             }
             long endOffset = index + 1 < count ? allSamples.get(index + 1).fragmentOffset() : getEndOffset();
             boxes.putInt(Math.clamp(endOffset - samples.fragmentOffset(), 0, Integer.MAX_VALUE))
-                    .putInt(Math.clamp(times[index + 1] - times[index], 0, Integer.MAX_VALUE))
+                    .putInt((int) Math.clamp(times[index + 1] - times[index], 0, MAX_REFERENCE_DURATION))
                     .putInt(samples.startsWithKeyFrame() ? STARTS_WITH_KEY_FRAME : 0);
         }
+    }
+
+    /**
+     * Divides the references of one track into boxes. A box also ends at a size or duration that exceeds its field, because a
+     * reader sums those fields to locate the later fragments.
+     */
+    private static Map<Integer, Integer> countReferencesByFirstIndex(List<Samples> allSamples) {
+        long[] times = listSeekTimes(allSamples);
+        var countsByFirstIndex = new HashMap<Integer, Integer>();
+        int firstIndex = 0;
+        for (int index = 1; index <= allSamples.size(); index++) {
+            if (index == allSamples.size()
+                    || index - firstIndex == MAX_REFERENCE_COUNT
+                    || allSamples.get(index).fragmentOffset()
+                                    - allSamples.get(index - 1).fragmentOffset()
+                            > Integer.MAX_VALUE
+                    || times[index] - times[index - 1] > MAX_REFERENCE_DURATION) {
+                countsByFirstIndex.put(firstIndex, index - firstIndex);
+                firstIndex = index;
+            }
+        }
+        return countsByFirstIndex;
     }
 
     /**

@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.leasefs.gateway.mp4.Mp4Index.Fragment;
+import io.leasefs.gateway.mp4.Mp4Track.Samples;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class Mp4IndexerTest {
     private static final byte[] HEADER = createBox(
@@ -75,6 +81,26 @@ class Mp4IndexerTest {
         assertThat(secondBox.getLong(20)).as("earliest_presentation_time").isEqualTo(65_535_000);
         assertThat(secondBox.getLong(28)).as("first_offset").isEqualTo(65_535L * createFragment(0, new byte[8]).length);
         assertThat(secondBox.getInt(36)).as("reference_count").isEqualTo(70_000 - 65_535);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000000000, 1000", "1000, 5000000000"})
+    void continuesInSecondBoxAfterGapBeyondFieldSize(long gapBytes, long gapTime) throws IOException {
+        byte[] file = createFile(1, new byte[8]);
+        List<Mp4Track> tracks =
+                findIndex(new Mp4Indexer(), file, file.length).orElseThrow().getTracks();
+        var fragments = ImmutableList.of(
+                new Fragment(100, List.of(new Samples(1, 0, 0, 1000, true, 0))),
+                new Fragment(
+                        gapBytes + 100, List.of(new Samples(1, gapBytes, gapTime, gapTime + 1000, true, gapTime))));
+
+        ByteBuffer sidx = new Mp4Index(tracks, 0, ByteString.EMPTY, fragments).encodeSegmentIndex();
+
+        assertThat(sidx.getInt(36)).as("reference_count").isEqualTo(1);
+        ByteBuffer secondBox = sidx.position(sidx.getInt(0)).slice();
+        assertThat(secondBox.getLong(20)).as("earliest_presentation_time").isEqualTo(gapTime);
+        assertThat(secondBox.getLong(28)).as("first_offset").isEqualTo(gapBytes);
+        assertThat(secondBox.getInt(0)).as("size").isEqualTo(secondBox.limit());
     }
 
     @Test
