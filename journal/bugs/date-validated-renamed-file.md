@@ -5,14 +5,14 @@
   `If-Modified-Since` got 304, and a `DELETE` with `If-Unmodified-Since` got 204. An older replacement got 304 and 204 too.
 - **Cause:** The date is the file's modification time, which a rename keeps. The preconditions assumed that the date of a path only increases.
 - **Fix:** `If-Range` never accepts a date, as RFC 9110 (13.1.5) requires for a weak validator. From log version 6, each inode stores when it got
-  its name, and a status has the latest such time along its path. A date validates a file if it is the file's own, or follows both the
+  its name, and a status has the latest such time along its path. `If-Unmodified-Since` accepts a date if it is the file's own, or follows both the
   modification time and that change time. Setting a file's time and a raise of the generation count as changes. This holds for S3, `?follow` and
-  `?indexed` too. A first fix accepted only the exact date, so `If-Modified-Since` with a later one got 200 for an unchanged file.
-- **Cost:** A download that resumes by date, and not by `ETag`, starts again. A later date takes one more request to the leader. An inode takes
+  `?indexed` too. `If-Modified-Since` accepts [only the exact date](later-date-validated-replacement.md).
+- **Cost:** A download that resumes by date, and not by `ETag`, starts again. A later date in `If-Unmodified-Since` takes one more request to the leader. An inode takes
   8 more bytes of heap, and a file 8 more in an image. Files that were named before the upgrade have no change time, and keep the earlier rules.
 - **Test:** `PathChangeTimeTest`. In `ManifestDateTest`: `dateDoesNotResumeRenamedFile`, `olderRenamedFileCountsAsModified`,
   `dateDoesNotPermitDeletionOfRenamedFile`, `dateDoesNotPermitRangeOfOlderRenamedFile`, `renameOfDirectoryCountsAsModification` and
-  `dateAfterLastChangeValidatesFile`. Two assertions that expected 206 for `If-Range` with a date, there and in `ConditionalRequestTest`, now expect 200.
+  `dateAfterLastChangePermitsRange`. Two assertions that expected 206 for `If-Range` with a date, there and in `ConditionalRequestTest`, now expect 200.
 - **Still open:** A replacement with the same second has the same date (`renamedFileOfSameSecondCountsAsModified`, an expected failure). RFC 9110
   (8.8.2.2) makes dates weak for this reason. Both requests are identical, so the answers can differ only if `Last-Modified` is the change time. That was
   rejected without a trial: it would hide the times that copy tools preserve, and the rename of a directory would date all its recordings anew.

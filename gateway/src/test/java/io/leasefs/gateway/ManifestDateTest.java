@@ -142,16 +142,42 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
 
     @ParameterizedTest
     @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
-    void dateAfterLastChangeValidatesFile(String readForm) throws Exception {
+    void dateAfterLastChangePermitsRange(String readForm) throws Exception {
         replaceFileByRename(OLD_TIME_MILLIS - 5000);
         String date = DateGenerator.formatDate(System.currentTimeMillis() + 1000);
         // A sibling changes the time of the directory, but not the content of the path.
         gateway.putFile(path + ".sibling", new byte[1]);
 
-        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
-                .isEqualTo(304);
         assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
                 .isEqualTo(206);
+    }
+
+    @Test
+    @ExpectedFailure("If-Modified-Since with a date after Last-Modified gets 200 for an unchanged file")
+    void dateAfterLastChangeValidatesFile() throws Exception {
+        replaceFileByRename(OLD_TIME_MILLIS - 5000);
+        String date = DateGenerator.formatDate(System.currentTimeMillis() + 1000);
+
+        assertThat(getStatusCode(createRead("").header("If-Modified-Since", date)))
+                .isEqualTo(304);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateAheadOfLeaderDoesNotValidateReplacement(String readForm) throws Exception {
+        String date = replaceFileWithFutureTime();
+
+        assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure("If-Unmodified-Since misses a replacement if the date is ahead of the leader's clock")
+    void dateAheadOfLeaderDoesNotPermitDeletionOfReplacement() throws Exception {
+        String date = replaceFileWithFutureTime();
+
+        assertThat(getStatusCode(gateway.createRequest(path).DELETE().header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
     }
 
     @ParameterizedTest
@@ -188,6 +214,18 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
         gateway.client.setModificationTime(sourcePath, replacementTimeMillis);
         String date = getHeader(gateway.getPath(path), "Last-Modified");
         gateway.client.renamePath(sourcePath, path, true);
+        return date;
+    }
+
+    /** Returns the date that S3 sent for the replaced file, which is one hour ahead of the leader's clock. */
+    private String replaceFileWithFutureTime() throws Exception {
+        path += ".bin";
+        gateway.putFile(path, "version 1".getBytes(UTF_8));
+        gateway.client.setModificationTime(path, System.currentTimeMillis() + 3_600_000);
+        String date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
+        gateway.client.deletePath(path, false);
+        gateway.putFile(path, "VERSION 2".getBytes(UTF_8));
+        gateway.client.setModificationTime(path, OLD_TIME_MILLIS);
         return date;
     }
 

@@ -18,12 +18,6 @@ public record RequestConditions(HttpExchange exchange) {
     private static final String IF_NONE_MATCH = "If-None-Match";
     private static final String IF_UNMODIFIED_SINCE = "If-Unmodified-Since";
 
-    private enum DateResult {
-        MODIFIED,
-        UNMODIFIED,
-        UNKNOWN
-    }
-
     /** Returns whether the request has a header that {@link #checkEdit} evaluates. */
     public boolean hasEditConditions() {
         return Stream.of(IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE)
@@ -64,8 +58,10 @@ public record RequestConditions(HttpExchange exchange) {
     /** Like {@link #setValidators}, and returns true after sending status 304. */
     public boolean trySendNotModified(Validators current) throws IOException {
         setValidators(current);
+        // Only the exact date matches. A later one may be that of a replaced file, because clocks and set times can
+        // decrease.
         boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
-                ? current.hasStrongDate() && compareDate(current, "If-Modified-Since") == DateResult.UNMODIFIED
+                ? current.hasStrongDate() && hasDate(current, parseDate("If-Modified-Since"))
                 : hasExcludedEntityTag(current);
         if (isNotModified) {
             exchange.sendNotModified();
@@ -88,7 +84,7 @@ public record RequestConditions(HttpExchange exchange) {
             if (current == null || !(expectedTags.equals("*") || requiresEntityTag(current.entityTag()))) {
                 throw createFailure(IF_MATCH);
             }
-        } else if (current != null && compareDate(current, IF_UNMODIFIED_SINCE) == DateResult.MODIFIED) {
+        } else if (current != null && isModifiedSince(current, parseDate(IF_UNMODIFIED_SINCE))) {
             throw createFailure(IF_UNMODIFIED_SINCE);
         }
     }
@@ -104,22 +100,25 @@ public record RequestConditions(HttpExchange exchange) {
      * Compares whole seconds. The modification time itself matches, because it is the date that responses carry. A later date
      * may be that of a file which this one has replaced, so it must also follow the change of the path.
      */
-    private DateResult compareDate(Validators current, String headerName) throws IOException {
+    private static boolean isModifiedSince(Validators current, @Nullable Instant date) throws IOException {
+        Instant modificationTime = current.modificationTime();
+        if (date == null || modificationTime == null || hasDate(current, date)) {
+            return false;
+        }
+        return modificationTime.isAfter(date)
+                || current.changeTimeSource().getChangeTimeMillis() >= date.toEpochMilli();
+    }
+
+    private static boolean hasDate(Validators current, @Nullable Instant date) {
+        Instant modificationTime = current.modificationTime();
+        return date != null && modificationTime != null && date.getEpochSecond() == modificationTime.getEpochSecond();
+    }
+
+    /** Returns null if the header is missing or invalid. */
+    private @Nullable Instant parseDate(String headerName) {
         String value = exchange.getHeader(headerName);
         long dateMillis = value.isEmpty() ? -1 : HttpDateTime.parseToEpoch(value);
-        Instant modificationTime = current.modificationTime();
-        if (dateMillis == -1 || modificationTime == null) {
-            return DateResult.UNKNOWN;
-        }
-        long dateSeconds = Math.floorDiv(dateMillis, 1000);
-        if (dateSeconds <= modificationTime.getEpochSecond()) {
-            return dateSeconds == modificationTime.getEpochSecond() ? DateResult.UNMODIFIED : DateResult.MODIFIED;
-        }
-        long changeTimeMillis = current.changeTimeSource().getChangeTimeMillis();
-        if (changeTimeMillis == 0) {
-            return DateResult.UNKNOWN;
-        }
-        return changeTimeMillis < dateMillis ? DateResult.UNMODIFIED : DateResult.MODIFIED;
+        return dateMillis == -1 ? null : Instant.ofEpochMilli(dateMillis);
     }
 
     private List<String> listEntityTags(String headerName) {
