@@ -54,6 +54,7 @@ public final class ClusterFileSystem implements FuseOperations {
             entry -> !entry.isDirectory() && !entry.isOpen() && entry.length() <= MAX_PREFETCHED_FILE_BYTES,
             PREFETCHED_FILE_TIMEOUT,
             this::fetchContent);
+    private final ContendedManifests contendedManifests = new ContendedManifests();
     private final AtomicLong lastHandleId = new AtomicLong();
     private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
     private final Map<Long, OpenDirectory> openDirectories = new ConcurrentHashMap<>();
@@ -87,7 +88,7 @@ public final class ClusterFileSystem implements FuseOperations {
         }
         long requestNanos = System.nanoTime();
         long directoryId = translateErrors(ErrnoException.ENOENT, () -> getDirectoryId(parentNodeId));
-        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> getProvenEntryStatus(directoryId, name));
+        FileStatus status = translateErrors(ErrnoException.ENOENT, () -> lookUpEntry(directoryId, name));
         if (status.isDirectory()) {
             return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status, 0);
         }
@@ -130,14 +131,13 @@ public final class ClusterFileSystem implements FuseOperations {
     public FileHandle openFile(long nodeId, KernelFile kernelFile) throws IOException {
         Node node = nodes.getNode(nodeId);
         Node.Identity identity = node.identity;
-        ByteBuffer firstBytes = takeFirstBytes(node);
-        LeaseFsInputStream input = translateErrors(ErrnoException.ESTALE, () -> client.openPrefix(identity.inodeId()));
-        if (!nodes.addStream(node, input)) {
-            input.close();
+        OpenFile file = translateErrors(ErrnoException.ESTALE, () -> createOpenFile(node));
+        if (!nodes.addHandle(file)) {
+            file.closeStream();
             throw NodeTable.createEvictedError(nodeId);
         }
         long handleId = lastHandleId.incrementAndGet();
-        openFiles.put(handleId, new OpenFile(node, input, firstBytes));
+        openFiles.put(handleId, file);
         if (identity.isGrowing()) {
             try {
                 // sendfile and splice end at the kernel's length, and do not request it.
@@ -154,10 +154,10 @@ public final class ClusterFileSystem implements FuseOperations {
     public void readFile(long handleId, long offset, ByteBuffer target) throws IOException {
         OpenFile file = requireNonNull(openFiles.get(handleId));
         Node.Identity identity = file.node.identity;
-        synchronized (file.input) {
+        synchronized (file) {
             long length = identity.isGrowing()
                     ? translateErrors(
-                            ErrnoException.ESTALE, () -> resolveLength(file.input, offset, target.remaining()))
+                            ErrnoException.ESTALE, () -> resolveLength(file.getStream(), offset, target.remaining()))
                     : identity.closedLength();
             if (offset < length) {
                 target.limit((int) Math.min(target.limit(), length - offset));
@@ -172,8 +172,8 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public void closeFile(long handleId) {
         OpenFile file = requireNonNull(openFiles.remove(handleId));
-        nodes.removeStream(file.node, file.input);
-        file.input.close();
+        nodes.removeHandle(file);
+        file.closeStream();
     }
 
     @Override
@@ -206,6 +206,34 @@ public final class ClusterFileSystem implements FuseOperations {
         return rootPath.isRoot()
                 ? initialRootId
                 : pathClient.getPrefixStatus(rootPath.toString()).inodeId();
+    }
+
+    /** Reads a contended manifest too, so that no upload can fail the open that follows. */
+    private FileStatus lookUpEntry(long directoryId, String name) throws IOException {
+        long missingFileId = 0;
+        while (true) {
+            FileStatus status = getProvenEntryStatus(directoryId, name);
+            var identity = Node.Identity.fromStatus(status);
+            if (status.isDirectory()
+                    || status.isOpen()
+                    || status.inodeId() == missingFileId
+                    || !contendedManifests.containsName(directoryId, name)) {
+                return status;
+            }
+            try {
+                if (contendedManifests.findContent(identity).isEmpty()) {
+                    contendedManifests.putContent(identity, fetchContent(status.inodeId()));
+                }
+                return status;
+            } catch (NotFoundException _) {
+                missingFileId = status.inodeId();
+                // The name must not expire while this lookup tries later versions.
+                contendedManifests.addName(directoryId, name);
+            } catch (LeaseFsException _) {
+                // A stat needs no content, and an open reports the cause.
+                return status;
+            }
+        }
     }
 
     /** Does not wait for a recovery, because an open must serve the proven bytes at once. */
@@ -288,15 +316,23 @@ public final class ClusterFileSystem implements FuseOperations {
     }
 
     /** A manifest is read at its open, because an upload that replaces it does not leave it in the trash. */
-    private ByteBuffer takeFirstBytes(Node node) throws IOException {
+    private OpenFile createOpenFile(Node node) throws IOException {
         long fileId = node.identity.inodeId();
+        String name = node.getStatus().path();
         Optional<ByteBuffer> prefetchedBytes = contents.takeValue(node.directoryId, fileId);
-        if (prefetchedBytes.isEmpty()
-                && !node.identity.isGrowing()
-                && Manifests.isManifest(node.getStatus().path())) {
-            return translateErrors(ErrnoException.ESTALE, () -> fetchContent(fileId));
+        if (node.identity.isGrowing() || !Manifests.isManifest(name)) {
+            return new OpenFile(node, client.openPrefix(fileId), prefetchedBytes.orElse(ByteBuffer.allocate(0)));
         }
-        return prefetchedBytes.orElse(ByteBuffer.allocate(0));
+        try {
+            Optional<ByteBuffer> knownBytes =
+                    contendedManifests.findContent(node.identity).or(() -> prefetchedBytes);
+            ByteBuffer firstBytes = knownBytes.isPresent() ? knownBytes.get() : fetchContent(fileId);
+            boolean isComplete = firstBytes.limit() >= node.identity.closedLength();
+            return new OpenFile(node, isComplete ? null : client.openPrefix(fileId), firstBytes);
+        } catch (NotFoundException error) {
+            contendedManifests.addName(node.directoryId, name);
+            throw error;
+        }
     }
 
     private ByteBuffer fetchContent(long fileId) throws IOException {

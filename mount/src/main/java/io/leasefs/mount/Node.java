@@ -37,6 +37,9 @@ final class Node {
     /** Guarded by the {@link NodeTable}. */
     long lookupCount;
 
+    /** Guarded by the {@link NodeTable}. A handle that holds the whole content has no stream. */
+    int handleCount;
+
     private FileStatus status;
     private long statusRequestNanos;
 

@@ -1,7 +1,6 @@
 package io.leasefs.mount;
 
 import io.leasefs.client.FileStatus;
-import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.mount.fuse.ErrnoException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,7 +8,7 @@ import java.util.Map;
 
 /**
  * The files that the kernel knows, with their lookup counts. The kernel forgets a node only under memory pressure, so the least
- * recently used ones without a stream are evicted. A later lookup of such a file yields a new node, because an id is never
+ * recently used ones without a handle are evicted. A later lookup of such a file yields a new node, because an id is never
  * reused. Files have even node ids. A directory needs no entry: its odd node id contains its inode id. Thread-safe.
  */
 final class NodeTable {
@@ -58,15 +57,26 @@ final class NodeTable {
         return node;
     }
 
-    /** Keeps {@code node} until {@link #removeStream}. Returns false if it has been evicted. */
-    synchronized boolean addStream(Node node, LeaseFsInputStream input) {
+    /** Keeps the node of {@code file} until {@link #removeHandle}. Returns false if it has been evicted. */
+    synchronized boolean addHandle(OpenFile file) {
+        Node node = file.node;
+        if (!nodesById.containsKey(node.id)) {
+            return false;
+        }
         idleNodes.remove(node);
-        return nodesById.containsKey(node.id) && node.openStreams.add(input);
+        node.handleCount++;
+        if (file.input != null) {
+            node.openStreams.add(file.input);
+        }
+        return true;
     }
 
-    synchronized void removeStream(Node node, LeaseFsInputStream input) {
-        node.openStreams.remove(input);
-        markUsed(node);
+    synchronized void removeHandle(OpenFile file) {
+        file.node.handleCount--;
+        if (file.input != null) {
+            file.node.openStreams.remove(file.input);
+        }
+        markUsed(file.node);
     }
 
     synchronized void forgetLookups(long id, long lookupCount) {
@@ -78,7 +88,7 @@ final class NodeTable {
 
     private void markUsed(Node node) {
         // A forget can overtake the release of the last handle.
-        if (node.openStreams.isEmpty() && nodesById.containsKey(node.id)) {
+        if (node.handleCount == 0 && nodesById.containsKey(node.id)) {
             idleNodes.addLast(node);
             if (idleNodes.size() > maxIdleNodeCount) {
                 removeNode(idleNodes.getFirst());

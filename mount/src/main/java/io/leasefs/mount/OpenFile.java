@@ -1,27 +1,40 @@
 package io.leasefs.mount;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.client.LeaseFsInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One handle of a file. The kernel has several reads of a handle in flight, and a later one may arrive first. A backward seek
  * would discard the stream's read-ahead, so the handle keeps the bytes that a short forward seek passes over. Guarded by
- * {@code input}.
+ * its own monitor.
  */
 final class OpenFile {
     private static final int MAX_SKIPPED_BYTES = 512 << 10;
 
     final Node node;
-    final LeaseFsInputStream input;
+    final @Nullable LeaseFsInputStream input;
     private ByteBuffer storedBytes;
     private long storedOffset;
 
-    /** {@code firstBytes} are bytes from the start of the file, which may have been prefetched. */
-    OpenFile(Node node, LeaseFsInputStream input, ByteBuffer firstBytes) {
+    /** {@code firstBytes} are bytes from the start of the file, which may have been prefetched. If they are all of it, {@code input} may be null. */
+    OpenFile(Node node, @Nullable LeaseFsInputStream input, ByteBuffer firstBytes) {
         this.node = node;
         this.input = input;
         this.storedBytes = firstBytes;
+    }
+
+    LeaseFsInputStream getStream() {
+        return requireNonNull(input);
+    }
+
+    void closeStream() {
+        if (input != null) {
+            input.close();
+        }
     }
 
     /** Fills {@code target} from {@code offset} on. The range must end within the stream's known length. */
@@ -30,16 +43,16 @@ final class OpenFile {
             target.put(storedBytes.slice((int) (offset - storedOffset), target.remaining()));
             return;
         }
-        long position = input.getPosition();
+        long position = getStream().getPosition();
         if (offset > position && offset - position <= MAX_SKIPPED_BYTES) {
             storeSkippedBytes((int) (offset - position));
         }
-        input.seek(offset);
+        getStream().seek(offset);
         fillBuffer(target);
     }
 
     private void storeSkippedBytes(int byteCount) {
-        storedOffset = input.getPosition();
+        storedOffset = getStream().getPosition();
         storedBytes = ByteBuffer.allocate(byteCount);
         try {
             fillBuffer(storedBytes);
@@ -51,7 +64,7 @@ final class OpenFile {
 
     private void fillBuffer(ByteBuffer target) throws IOException {
         while (target.hasRemaining()) {
-            input.read(target);
+            getStream().read(target);
         }
     }
 }

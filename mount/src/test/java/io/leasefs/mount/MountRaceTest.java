@@ -39,6 +39,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,20 @@ class MountRaceTest {
             cluster.getChunkServers().forEach(ChunkServerNode::close);
 
             assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void openSucceedsIfManifestIsReplacedAfterEveryLookup() throws Exception {
+        var version = new AtomicInteger(100);
+        uploadManifest(version.toString());
+        repeatedHooks.put("lookUpName", () -> uploadManifest(String.valueOf(version.incrementAndGet())));
+
+        for (int openCount = 0; openCount < 3; openCount++) {
+            try (InputStream input = Files.newInputStream(mount.resolve("stream.m3u8"))) {
+                // The last lookup of the open preceded the last upload.
+                assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo(String.valueOf(version.get() - 1));
+            }
         }
     }
 
