@@ -59,6 +59,27 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"/late-audio.mp4, ''", "/late-audio-separate.mp4, +separate_moof"})
+    void keepsAudioThatAnEditListDelays(String path, String flags, @TempDir Path directory) throws Exception {
+        gateway.putFile(
+                path,
+                Clips.runFfmpeg("-f lavfi -i testsrc2=size=160x120:rate=25 -itsoffset 2 -f lavfi -i anoisesrc -t 8"
+                        + " -c:v libx264 -preset ultrafast -g 25 -c:a aac -f mp4 -frag_duration 2500000"
+                        + " -movflags default_base_moof+delay_moov" + flags + " -"));
+        List<String> frames = decodeFrames(directory, path);
+        Path clip = directory.resolve("clip.mp4");
+        int audioBytesPerSecond = countAudioBytes(clip) / 6;
+
+        for (int second = 1; second < 8; second++) {
+            assertThat(decodeFrames(directory, path + "?follow&start=" + (second + 0.5)))
+                    .isEqualTo(frames.subList(25 * second, 200));
+            assertThat(countAudioBytes(clip))
+                    .as("audio from second %d", second)
+                    .isCloseTo(Math.min(6, 8 - second) * audioBytesPerSecond, within(audioBytesPerSecond / 5));
+        }
+    }
+
     private static int countAudioBytes(Path clip) throws Exception {
         return Clips.runFfmpeg("-i " + clip + " -map 0:a -f s16le -").length;
     }

@@ -92,7 +92,9 @@ public record Mp4Start(long offset, ImmutableSortedMap<Long, ByteString> trimmed
         var trimmedBoxes = ImmutableSortedMap.<Long, ByteString>naturalOrder();
         for (var box : boxes.entrySet()) {
             for (Mp4Track track : tracks.subList(1, tracks.size())) {
-                track.removeLeadingSamples(Mp4Boxes.getChild(box.getValue(), "moof"), keySeconds * track.timescale());
+                track.removeLeadingSamples(
+                        Mp4Boxes.getChild(box.getValue(), "moof"),
+                        (keySeconds - track.shiftSeconds()) * track.timescale());
             }
             trimmedBoxes.put(box.getKey(), ByteString.copyFrom(box.getValue()));
         }
@@ -115,11 +117,10 @@ public record Mp4Start(long offset, ImmutableSortedMap<Long, ByteString> trimmed
     }
 
     private static double toSeconds(Mp4Index index, Samples samples, long time) {
-        return (double) time
-                / index.getTracks().stream()
-                        .filter(track -> track.id() == samples.trackId())
-                        .findFirst()
-                        .orElseThrow()
-                        .timescale();
+        Mp4Track track = index.getTracks().stream()
+                .filter(candidate -> candidate.id() == samples.trackId())
+                .findFirst()
+                .orElseThrow();
+        return (double) time / track.timescale() + track.shiftSeconds();
     }
 }

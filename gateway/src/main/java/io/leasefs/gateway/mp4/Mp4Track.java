@@ -13,13 +13,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One track of a fragmented MP4 file. Times are in its timescale. */
-record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize, long defaultSampleFlags) {
+/**
+ * One track of a fragmented MP4 file. Times are in its timescale.
+ *
+ * @param shiftSeconds what the edit list adds to the track's times, which makes them comparable with those of another track
+ */
+record Mp4Track(
+        long id, long timescale, long defaultDuration, long defaultSize, long defaultSampleFlags, double shiftSeconds) {
     private static final List<String> SAMPLE_TABLE_TYPES =
             List.of("stts", "ctts", "stss", "stsc", "stsz", "stco", "co64");
     private static final int MAX_TRACK_COUNT = 16;
     private static final int MAX_EXAMINED_SAMPLE_COUNT = 100_000;
     private static final long VIDEO_HANDLER = 0x76696465;
+    private static final long EMPTY_EDIT_TIME = -1;
     private static final long SAMPLE_IS_NOT_SYNC = 0x10000;
 
     // The flags of a tfhd box.
@@ -67,7 +73,7 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
         int videoTrackCount = 0;
         for (ByteBuffer trak : traks) {
             boolean isVideo = getUnsignedInt(getChild(getChild(trak, "mdia"), "hdlr"), 8) == VIDEO_HANDLER;
-            tracks.add(isVideo ? videoTrackCount++ : tracks.size(), parseTrack(trak, getChild(moov, "mvex")));
+            tracks.add(isVideo ? videoTrackCount++ : tracks.size(), parseTrack(trak, moov));
         }
         if (tracks.stream().map(Mp4Track::id).distinct().count() < tracks.size()) {
             throw new UnindexableException("two tracks have the same id");
@@ -94,16 +100,44 @@ record Mp4Track(long id, long timescale, long defaultDuration, long defaultSize,
         return hadSamples;
     }
 
-    private static Mp4Track parseTrack(ByteBuffer trak, ByteBuffer mvex) throws UnindexableException {
+    private static Mp4Track parseTrack(ByteBuffer trak, ByteBuffer moov) throws UnindexableException {
         long id = getFieldAfterTimes(getChild(trak, "tkhd"));
         long timescale = getFieldAfterTimes(getChild(getChild(trak, "mdia"), "mdhd"));
-        for (ByteBuffer trex : listChildren(mvex, "trex")) {
+        for (ByteBuffer trex : listChildren(getChild(moov, "mvex"), "trex")) {
             if (getUnsignedInt(trex, 4) == id) {
                 return new Mp4Track(
-                        id, timescale, getUnsignedInt(trex, 12), getUnsignedInt(trex, 16), getUnsignedInt(trex, 20));
+                        id,
+                        timescale,
+                        getUnsignedInt(trex, 12),
+                        getUnsignedInt(trex, 16),
+                        getUnsignedInt(trex, 20),
+                        parseShiftSeconds(trak, timescale, moov));
             }
         }
         throw new UnindexableException("track " + id + " has no trex box");
+    }
+
+    /** Returns the duration of the leading empty edits, minus the time at which the first other edit starts in the track. */
+    private static double parseShiftSeconds(ByteBuffer trak, long timescale, ByteBuffer moov) {
+        try {
+            ByteBuffer elst = getChild(getChild(trak, "edts"), "elst");
+            double movieTimescale = getFieldAfterTimes(getChild(moov, "mvhd"));
+            boolean isLong = hasLongFields(elst);
+            double shiftSeconds = 0;
+            for (int index = 0; index < getUnsignedInt(elst, 4); index++) {
+                int offset = 8 + index * (isLong ? 20 : 12);
+                long mediaTime = isLong ? getLong(elst, offset + 8) : (int) getUnsignedInt(elst, offset + 4);
+                if (mediaTime != EMPTY_EDIT_TIME) {
+                    shiftSeconds -= (double) mediaTime / timescale;
+                    break;
+                }
+                shiftSeconds += (isLong ? getLong(elst, offset) : getUnsignedInt(elst, offset)) / movieTimescale;
+            }
+            return Double.isFinite(shiftSeconds) ? shiftSeconds : 0;
+        } catch (UnindexableException _) {
+            // The edit list is optional, and the index does not depend on it.
+            return 0;
+        }
     }
 
     /** Returns null if the fragment has no samples of this track. */
