@@ -13,3 +13,4 @@ remainder has no file to end, and still stops at once.
 
 **Test.** `StreamSplitterTest.stopBeforeFirstReadAfterCrashWaitsForKeyFrame`. On real processes, two signals at the start of the reader's thread
 repeated 56 of 600 frames before the fix. The logs of the load test were not kept, so its repeats are attributed to this cause by their order of faults only.
+After the fix, the same case repeated none.
