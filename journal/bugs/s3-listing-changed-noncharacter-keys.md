@@ -6,6 +6,9 @@
 
 **Fix.** They are written as character references. rclone's parser refuses those, and rclone lists again with `encoding-type=url`.
 
+The first fix wrote the references in every response. An independent, model-run test showed that one such directory in the root then broke ListBuckets, which has no URL
+encoding, and that errors lost their code. Now only the keys of ListObjects have them, and ListBuckets omits such a name.
+
 **Cost.** A client with a strict parser and without URL encoding gets an error for that page, in place of a wrong name.
 
-**Test.** `S3Test.rcloneListsKeysThatXmlCannotRepresent`.
+**Test.** `S3Test.rcloneListsKeysThatXmlCannotRepresent` and `nameThatXmlCannotRepresentBreaksNoOtherResponse`.

@@ -45,7 +45,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
 
         var xml = new XmlDocument("ListBucketResult", true)
                 .addElement("Name", bucket)
-                .addElement("Prefix", encodeKey(prefix))
+                .addKey("Prefix", encodeKey(prefix))
                 .addElement("MaxKeys", maxKeyCount)
                 .addElement("IsTruncated", isTruncated);
         addParameter(xml, "Delimiter", "delimiter");
@@ -60,13 +60,13 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                             .omitPadding()
                             .encode(getKey(entries.getLast()).getBytes(UTF_8)));
         } else if (isTruncated) {
-            xml.addElement("NextMarker", encodeKey(getKey(entries.getLast())));
+            xml.addKey("NextMarker", encodeKey(getKey(entries.getLast())));
         }
         entries.stream().filter(entry -> !entry.isDirectory()).forEach(file -> addObject(xml, file));
         for (FileStatus entry : entries) {
             if (entry.isDirectory()) {
                 xml.openElement("CommonPrefixes")
-                        .addElement("Prefix", encodeKey(getKey(entry)))
+                        .addKey("Prefix", encodeKey(getKey(entry)))
                         .closeElement();
             }
         }
@@ -101,7 +101,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
 
     private void addObject(XmlDocument xml, FileStatus file) {
         xml.openElement("Contents")
-                .addElement("Key", encodeKey(getKey(file)))
+                .addKey("Key", encodeKey(getKey(file)))
                 .addTime("LastModified", file.modificationTimeMillis())
                 .addElement("ETag", Validators.formatEntityTag(file.inodeId(), file.length()))
                 .addElement("Size", file.length())
@@ -134,7 +134,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
 
     private void addParameter(XmlDocument xml, String elementName, String parameterName) {
         if (!getParameter(parameterName).isEmpty()) {
-            xml.addElement(elementName, encodeKey(getParameter(parameterName)));
+            xml.addKey(elementName, encodeKey(getParameter(parameterName)));
         }
     }
 

@@ -120,6 +120,7 @@ public final class S3Handler {
         } else {
             access.getBucketNamesList().forEach(name -> timesByName.put(name, 0L));
         }
+        timesByName.keySet().removeIf(XmlDocument.NONCHARACTERS::matchesAnyOf);
         var xml = new XmlDocument("ListAllMyBucketsResult", true)
                 .openElement("Owner")
                 .addElement("ID", "leasefs")

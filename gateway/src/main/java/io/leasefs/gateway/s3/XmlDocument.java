@@ -2,8 +2,9 @@ package io.leasefs.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.escape.Escaper;
-import com.google.common.escape.Escapers;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import com.google.common.xml.XmlEscapers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
 import java.io.IOException;
@@ -18,25 +19,13 @@ import org.eclipse.jetty.http.HttpStatus;
 final class XmlDocument {
     static final String CONTENT_TYPE = "application/xml";
 
+    /** The characters that a path may have, but XML 1.0 may not. */
+    static final CharMatcher NONCHARACTERS = CharMatcher.anyOf("\ufffe\uffff");
+
     private static final String NAMESPACE_ATTRIBUTE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
-
-    /**
-     * XML 1.0 has no U+FFFE and U+FFFF, which a key may contain. A client that refuses their references lists again with
-     * {@code encoding-type=url}, whereas a replacement character would name another key.
-     */
-    private static final Escaper ESCAPER = Escapers.builder()
-            .setSafeRange(' ', Character.MAX_VALUE)
-            .setUnsafeReplacement("\ufffd")
-            .addEscape('\n', "\n")
-            .addEscape('&', "&amp;")
-            .addEscape('<', "&lt;")
-            .addEscape('>', "&gt;")
-            .addEscape('\ufffe', "&#xfffe;")
-            .addEscape('\uffff', "&#xffff;")
-            .build();
 
     private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     private final ArrayDeque<String> openElementNames = new ArrayDeque<>();
@@ -64,7 +53,23 @@ final class XmlDocument {
 
     @CanIgnoreReturnValue
     XmlDocument addElement(String name, Object value) {
-        openElement(name).text.append(ESCAPER.escape(value.toString()));
+        openElement(name).text.append(XmlEscapers.xmlContentEscaper().escape(value.toString()));
+        return closeElement();
+    }
+
+    /**
+     * Unlike {@link #addElement}, does not replace {@link #NONCHARACTERS}, which would name another key. A client that refuses
+     * their references lists again with {@code encoding-type=url}.
+     */
+    @CanIgnoreReturnValue
+    XmlDocument addKey(String name, String key) {
+        openElement(name);
+        for (char character : Lists.charactersOf(key)) {
+            text.append(
+                    NONCHARACTERS.matches(character)
+                            ? "&#" + (int) character + ";"
+                            : XmlEscapers.xmlContentEscaper().escape(String.valueOf(character)));
+        }
         return closeElement();
     }
 

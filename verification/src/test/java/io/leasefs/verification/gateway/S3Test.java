@@ -292,6 +292,19 @@ final class S3Test {
     }
 
     @Test
+    void nameThatXmlCannotRepresentBreaksNoOtherResponse() throws Exception {
+        gateway.cluster.client().createDirectory("/bucket\uffff", false);
+        S3Credentials keys = gateway.cluster.client().getS3Credentials();
+
+        assertThat(startListing(keys, "/").get().getText())
+                .contains("<Name>cameras</Name>")
+                .doesNotContain("<Name>bucket", "&#");
+        assertThat(startListing(keys, "/cameras/a%EF%BF%BF").get().getText())
+                .contains("NoSuchKey")
+                .doesNotContain("&#");
+    }
+
+    @Test
     void rcloneCopiesAndMounts() throws Exception {
         runClient(createRclone("copy", "leasefs:cameras/17", directory + "/copy"))
                 .assertSuccess();
