@@ -7,6 +7,7 @@ import io.leasefs.testkit.Clips;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,23 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
             assertThat(countAudioBytes(clip))
                     .as("audio from second %d", second)
                     .isCloseTo((4 - second) * audioBytesPerSecond, within(audioBytesPerSecond / 5));
+        }
+    }
+
+    @Test
+    void startsVideoThatAnEditListDelaysAtTheTimeOfTheFile(@TempDir Path directory) throws Exception {
+        String path = "/late-video.mp4";
+        gateway.putFile(
+                path,
+                Clips.runFfmpeg("-itsoffset 3 -f lavfi -i testsrc2=size=160x120:rate=25 -f lavfi -i anoisesrc -t 8"
+                        + " -fps_mode passthrough -c:v libx264 -preset ultrafast -g 25 -c:a aac -f mp4"
+                        + " -movflags default_base_moof+delay_moov+frag_keyframe -"));
+        List<String> frames = decodeFrames(directory, path);
+        assertThat(frames).hasSize(125);
+
+        for (int second = 1; second < 8; second++) {
+            assertThat(decodeFrames(directory, path + "?follow&start=" + (second + 0.5)))
+                    .isEqualTo(frames.subList(25 * Math.max(0, second - 3), 125));
         }
     }
 
