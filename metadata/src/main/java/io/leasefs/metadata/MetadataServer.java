@@ -336,7 +336,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             Failure refusal = getStorage().findServiceRefusal();
             if (refusal != null) {
                 callback.accept(Responses.wrapFailure(refusal));
-            } else if (getStorage().getLeader().isLogConfirmed()) {
+            } else if (getStorage().getLeader().hasConfirmation()) {
                 StateSnapshot snapshot = state.takeBackupSnapshot();
                 editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
             } else if (loop.getNanoTime() - deadlineNanos < 0) {

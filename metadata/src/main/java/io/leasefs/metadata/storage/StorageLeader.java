@@ -146,6 +146,11 @@ public final class StorageLeader implements ReportListener {
         return hasConfirmation || scope.state().getChunkServers().getServers().isEmpty();
     }
 
+    /** Unlike {@link #isLogConfirmed}, is false for a new log, which may have replaced a lost one. */
+    public boolean hasConfirmation() {
+        return hasConfirmation;
+    }
+
     /** Ends all commands and edits of this term. Idempotent. */
     void stopWork() {
         scope.commands().close();

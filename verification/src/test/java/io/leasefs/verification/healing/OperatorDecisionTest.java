@@ -170,6 +170,17 @@ final class OperatorDecisionTest {
         fixture.runCommand("admin", "backup", backup.toString()).assertSuccess();
     }
 
+    @Test
+    void emptyLogReplacesNoBackup() throws Exception {
+        try (var formatted = new HealingFixture(HealingFixture.SETTINGS)) {
+            formatted.nodes.startNodes(formatted.nodes.getMetadataServers());
+            Path backup = Files.writeString(formatted.nodes.getDirectory().resolve("earlier-backup"), "earlier");
+
+            formatted.runCommand("admin", "backup", backup.toString()).assertFailure("no chunk server has confirmed");
+            assertThat(backup).hasContent("earlier");
+        }
+    }
+
     private Path writeClientConfig(Token token) throws Exception {
         Path rootConfig = fixture.nodes.getClientConfigFile();
         return Files.writeString(
