@@ -7,5 +7,7 @@
 **Fix.** The mount reads a closed manifest when it is opened.
 
 **Cost.** Up to 1 MiB of heap per descriptor of a manifest. The bytes after the first 1 MiB are still read on demand, and fail after a replacement.
+A later test of the mount showed that on real processes. It is open (`MountRaceTest.descriptorKeepsLargeManifestThatAnUploadReplaces`, an expected failure), because a
+whole copy per descriptor has no bound.
 
 **Test.** `MountRaceTest.descriptorKeepsManifestThatAnUploadReplaces`.

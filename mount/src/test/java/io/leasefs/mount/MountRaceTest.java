@@ -236,6 +236,20 @@ class MountRaceTest {
     }
 
     @Test
+    @ExpectedFailure("on the mount, a descriptor cannot read a replaced manifest beyond its first 1 MiB")
+    void descriptorKeepsLargeManifestThatAnUploadReplaces() throws Exception {
+        int byteCount = 3 << 19;
+        uploadManifest("a".repeat(byteCount));
+
+        try (InputStream input = Files.newInputStream(mount.resolve("stream.m3u8"))) {
+            uploadManifest("second");
+            cluster.getChunkServers().forEach(ChunkServerNode::close);
+
+            assertThat(input.readAllBytes().length).isEqualTo(byteCount);
+        }
+    }
+
+    @Test
     void openSucceedsIfManifestIsReplacedAfterEveryLookup() throws Exception {
         var version = new AtomicInteger(100);
         uploadManifest(version.toString());

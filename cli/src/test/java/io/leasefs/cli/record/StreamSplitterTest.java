@@ -401,6 +401,34 @@ class StreamSplitterTest extends SimulatedRecorder {
         assertThat(decodeAllFiles()).hasSize(STEP_COUNT);
     }
 
+    @Test
+    void losesNoFrameAfterCrashInLongGroupOfPictures() throws Exception {
+        checkCrashInLongGroupOfPictures(8);
+    }
+
+    @Test
+    @ExpectedFailure("a restart begins between key frames if the last one is more than a quarter of the spool back")
+    void losesNoFrameAfterCrashInGroupOfPicturesAboveQuarterOfSpool() throws Exception {
+        checkCrashInLongGroupOfPictures(2);
+    }
+
+    private void checkCrashInLongGroupOfPictures(int spoolToClipRatio) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
+        spoolBytes = (long) spoolToClipRatio * clip.length;
+        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
+        restartRecorder();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            if (step == 170) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(decodeAllFiles()).containsAll(decodeFrames(ByteString.copyFrom(clip)));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {FRAGMENTED_MP4, MATROSKA})
     void storesArchiveOfClipsUnchanged(String format) throws Exception {

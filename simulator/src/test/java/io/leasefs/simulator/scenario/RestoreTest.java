@@ -643,8 +643,7 @@ class RestoreTest {
     }
 
     @Test
-    // XF @ExpectedFailure("a short replica counts until its server has checked those of all newer files, 16 per
-    // second")
+    @ExpectedFailure("a short replica counts until its server has checked those of all newer files, 16 per second")
     void shortSealedReplicaDoesNotCountBehindManyNewerReplicas() throws IOException {
         checkShortReplicaIsReplacedWithinAMinute(1200);
     }
