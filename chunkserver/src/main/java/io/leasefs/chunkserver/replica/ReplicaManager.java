@@ -272,6 +272,7 @@ public final class ReplicaManager {
                 .setFileId(command.getFileId())
                 .setChunkIndex(command.getChunkIndex())
                 .setPipelineId(command.getPipelineId())
+                .addAllProbeOffsets(command.getProbeOffsetsList())
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {

@@ -233,6 +233,10 @@ final class ChunkRecovery {
             }
             return;
         }
+        // The answer to an earlier sealed query may lack the packet that this one probes for.
+        if (answer.hasPipelineId() && !answer.getProbeOffsetsList().containsAll(fence.getProbeOffsetsList())) {
+            return;
+        }
         for (Member member : members) {
             if (member.stream == stream && answer.getVersion() == version) {
                 // Sealed replicas of one version can differ in length after a restore, so none bounds the others.

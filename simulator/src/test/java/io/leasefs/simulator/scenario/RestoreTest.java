@@ -1133,6 +1133,41 @@ class RestoreTest {
                         ScenarioFixture.findStoredBytes(holder, lastBytes).isPresent());
     }
 
+    /** The head is slow enough to get the first query twice, and its second answer arrives after the query with the probe. */
+    @Test
+    void acceptedLossWaitsForTheAnswerToAProbe() throws IOException {
+        startRecording(1);
+        flushBytes(30_000);
+        flushBytes(PATTERN_BYTES);
+        flushBytes(30_000);
+        int intactLength = writtenBytes.length;
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        closeAndBackUp();
+        flipBit(pipeline.getFirst(), 0);
+        flipBit(pipeline.getFirst(), 40_000);
+        pipeline.subList(1, 3).forEach(server -> flipBit(server, 30_000));
+        pipeline.forEach(server -> flipBit(server, intactLength));
+        MessageRule fences = cluster.getNetwork().dropMessages(Messages.FENCE);
+        cluster.restoreBackup(backup);
+        cluster.waitUntil(() -> fences.getMatchCount() > 0);
+        fences.removeRule();
+        ScenarioFixture.getDisk(pipeline.getFirst()).setLatency(Duration.ofMillis(2000), Duration.ofMillis(2001));
+        client = cluster.createClient();
+
+        for (int attempt = 0; attempt < 300 && !cluster.isFileClosed(PATH); attempt++) {
+            cluster.runFor(Duration.ofMillis(200));
+            try {
+                runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+            } catch (IOException e) {
+                assertThat(e).hasMessageMatching(".*(have not answered|is not stuck).*");
+            }
+        }
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(intactLength);
+    }
+
     private void flipBit(SimulatedChunkServer server, int offset) {
         ScenarioFixture.flipBit(server, Arrays.copyOfRange(writtenBytes, offset, offset + PATTERN_BYTES), 0);
     }
