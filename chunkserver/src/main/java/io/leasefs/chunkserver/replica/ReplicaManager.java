@@ -28,7 +28,9 @@ import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.SealReplica;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -102,30 +104,38 @@ public final class ReplicaManager {
      *
      * <p>Invariant: the stream has ended before the durable prefix is read. Otherwise a stale writer's flush could be
      * acknowledged beyond the recovered length.
+     *
+     * @param isSuperseded is called once, when the chunk's earlier operations have ended. If it returns true, the fence has no
+     *     effect and the result is empty.
      */
-    public CompletableFuture<FenceResult> fenceReplica(FenceReplica command) {
+    public CompletableFuture<Optional<FenceResult>> fenceReplica(FenceReplica command, BooleanSupplier isSuperseded) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
-        return operations.submitOperation(chunkId, () -> {
-            promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
-            if (table.findReplica(chunkId) instanceof SealedReplica sealed
-                    && Duplicates.matchesFence(sealed, command)) {
-                return describeSealedReplica(sealed, command, describeFence(chunkId, command));
-            }
-            OpenReplica replica = findFenceTarget(chunkId, command);
-            if (replica == null) {
-                return completedFuture(describeFence(chunkId, command));
-            }
-            replica.isFenced = true;
-            replica.terminateStream(LeaseFsException.createFailure(
-                    ErrorCode.LEASE_LOST, "chunk %s was fenced at version %d", chunkId, command.getVersion()));
-            boolean needsVerification = !replica.isVerified || replica.hasReadError();
-            return (needsVerification ? verifyOpenReplica(replica) : CompletableFuture.<Void>completedFuture(null))
-                    .thenCompose(_ -> storeVersion(replica, command.getVersion()))
-                    .thenApply(_ -> {
-                        table.publishChange(chunkId);
-                        return describeFence(chunkId, command);
-                    });
-        });
+        return operations.submitOperation(
+                chunkId,
+                () -> isSuperseded.getAsBoolean()
+                        ? completedFuture(Optional.<FenceResult>empty())
+                        : runFence(chunkId, command).thenApply(Optional::of));
+    }
+
+    private CompletableFuture<FenceResult> runFence(ChunkId chunkId, FenceReplica command) {
+        promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
+        if (table.findReplica(chunkId) instanceof SealedReplica sealed && Duplicates.matchesFence(sealed, command)) {
+            return describeSealedReplica(sealed, command, describeFence(chunkId, command));
+        }
+        OpenReplica replica = findFenceTarget(chunkId, command);
+        if (replica == null) {
+            return completedFuture(describeFence(chunkId, command));
+        }
+        replica.isFenced = true;
+        replica.terminateStream(LeaseFsException.createFailure(
+                ErrorCode.LEASE_LOST, "chunk %s was fenced at version %d", chunkId, command.getVersion()));
+        boolean needsVerification = !replica.isVerified || replica.hasReadError();
+        return (needsVerification ? verifyOpenReplica(replica) : CompletableFuture.<Void>completedFuture(null))
+                .thenCompose(_ -> storeVersion(replica, command.getVersion()))
+                .thenApply(_ -> {
+                    table.publishChange(chunkId);
+                    return describeFence(chunkId, command);
+                });
     }
 
     /** Makes an open replica sealed or stale, and reports the chunk in any case. Never fails. */

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.report;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.pipeline.PipelineService;
@@ -44,6 +46,8 @@ public final class CommandProcessor {
 
     private record DeferredCommand(ReportConnection connection, ReportCommand command) {}
 
+    private record WaitingFence(ReportConnection connection, FenceReplica fence) {}
+
     private final EventLoop loop;
     private final VolumeSet volumes;
     private final ReplicaManager replicaManager;
@@ -52,6 +56,7 @@ public final class CommandProcessor {
     private final GrantVerifier grants;
     private final PipelineService pipelineService;
     private final Queue<DeferredCommand> deferredCommands = new ArrayDeque<>();
+    private final Multiset<WaitingFence> waitingFences = HashMultiset.create();
     private final PacedQueue pacedCommands;
     private int runningCount;
     private boolean isChangingTerm = true;
@@ -133,9 +138,7 @@ public final class CommandProcessor {
                     seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal)));
         }
         for (FenceReplica fence : command.getFencesList()) {
-            runOperation(
-                    MAX_RUNNING_COUNT,
-                    () -> replicaManager.fenceReplica(fence).thenAccept(connection::queueFenceResult));
+            runOperation(MAX_RUNNING_COUNT, () -> fenceReplica(connection, fence));
         }
         for (DeleteReplica delete : command.getDeletesList()) {
             pacedCommands.addCommand(delete, () -> deleteReplica(delete));
@@ -146,6 +149,15 @@ public final class CommandProcessor {
         for (VerifyReplica verification : command.getVerificationsList()) {
             scrubber.requestVerification(new ChunkId(verification.getFileId(), verification.getChunkIndex()));
         }
+    }
+
+    /** The leader repeats a fence faster than a damaged replica may be scanned, so only the last of equal waiting fences runs. */
+    private CompletableFuture<Void> fenceReplica(ReportConnection connection, FenceReplica fence) {
+        var waitingFence = new WaitingFence(connection, fence);
+        waitingFences.add(waitingFence);
+        return replicaManager
+                .fenceReplica(fence, () -> waitingFences.remove(waitingFence, 1) > 1)
+                .thenAccept(result -> result.ifPresent(connection::queueFenceResult));
     }
 
     private CompletableFuture<Void> copyReplica(ReportConnection connection, CopyReplica copy) {

@@ -436,6 +436,45 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
     }
 
+    /** Each fence scans the replica with the read error again, which takes longer than the leader's retry interval. */
+    @Test
+    void repeatedFencesDoNotAccumulateOnASlowDisk() throws IOException {
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        SimulatedChunkServer head = pipeline.getFirst();
+        recording.getClient().crashProcess();
+        makeRangeUnreadable(head, recording, 20_000, 21_000);
+        pipeline.forEach(server -> flipBit(server, recording, 995_000));
+        var _ = startRecovery();
+        runForSeconds(5);
+        getDisk(head).setLatency(Duration.ofMillis(2500), Duration.ofMillis(2501));
+        runForSeconds(300);
+
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        List<Envelope> lateAnswers = recordSends(Messages.FENCE_RESULT.and(matchSource(head)));
+        runForSeconds(300);
+        getDisk(head).setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(lateAnswers.size()).isBetween(1, 2);
+    }
+
+    private static void makeRangeUnreadable(
+            SimulatedChunkServer server, Recording recording, int startOffset, int endOffset) {
+        SimulatedDisk disk = getDisk(server);
+        Map<String, byte[]> contentsByPath =
+                disk.listFileSizes().keySet().stream().collect(Collectors.toMap(path -> path, disk::readFile));
+        for (int offset = startOffset; offset < endOffset; offset += 1000) {
+            byte[] pattern = getPattern(recording, offset);
+            contentsByPath.forEach((path, content) -> {
+                int position = Bytes.indexOf(content, pattern);
+                if (position >= 0) {
+                    disk.makeSectorUnreadable(path, position);
+                }
+            });
+        }
+    }
+
     /** The page cache, less one sector, stands for the part of an unsynced write that a power loss keeps. */
     @Test
     @ExpectedFailure("A recovery waits for an operator if the only remaining replica has a hole in an unsynced write")
