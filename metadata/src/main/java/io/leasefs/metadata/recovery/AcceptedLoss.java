@@ -2,9 +2,12 @@ package io.leasefs.metadata.recovery;
 
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.wire.FenceResult;
 import java.util.Collection;
 import java.util.List;
@@ -15,6 +18,12 @@ final class AcceptedLoss {
     private static final long MEASUREMENT_INTERVAL_NANOS = 1_000_000_000;
     private static final String REMEDY = "Restore them, or run `leasefs admin declare-dead` first.";
 
+    /** A scan gives up after 16 unreadable blocks in each MiB, and the next one tries the other blocks first. */
+    private static final int REQUIRED_SCAN_COUNT = 17;
+
+    private record ScannedReplica(ReportStream stream, int chunkIndex) {}
+
+    private final Multiset<ScannedReplica> scans = HashMultiset.create();
     private final LeaderScope scope;
     private final FileInode file;
     private SealedPrefix prefix;
@@ -32,6 +41,14 @@ final class AcceptedLoss {
 
     void recordAnswer(FenceResult answer) {
         search.recordAnswer(answer);
+    }
+
+    /** Counts an answer about an open chunk if its scan met a read error. A restart of the server voids its scans. */
+    void recordScan(ReportStream stream, FenceResult answer) {
+        scans.elementSet().removeIf(replica -> !replica.stream().isOpen());
+        if (answer.getDamage().getHasReadError()) {
+            scans.add(new ScannedReplica(stream, answer.getChunkIndex()));
+        }
     }
 
     /** Asks for what the decision lacks. */
@@ -82,6 +99,17 @@ final class AcceptedLoss {
             if (!responsiveNames.isEmpty()) {
                 return "These chunk servers are connected, and have not answered for chunk %d yet: %s."
                         .formatted(recovery.getChunkIndex(), joinNames(responsiveNames));
+            }
+            for (ReportStream stream : recovery.listRescanningMembers()) {
+                int scanCount = scans.count(new ScannedReplica(stream, recovery.getChunkIndex()));
+                if (scanCount < REQUIRED_SCAN_COUNT) {
+                    return "Chunk server %s may find more packets among the unreadable blocks of chunk %d. It has finished %d of %d scans."
+                            .formatted(
+                                    stream.getServer().getHello().getName(),
+                                    recovery.getChunkIndex(),
+                                    scanCount,
+                                    REQUIRED_SCAN_COUNT);
+                }
             }
             List<String> silentNames = recovery.listUnansweredServers(false);
             if (!silentNames.isEmpty()

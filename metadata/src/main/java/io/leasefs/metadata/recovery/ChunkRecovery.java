@@ -355,6 +355,15 @@ final class ChunkRecovery {
         return List.copyOf(names);
     }
 
+    /** Returns the responsive members whose unsealed replica has had a read error, and which therefore scan it at each fence. */
+    List<ReportStream> listRescanningMembers() {
+        return members.stream()
+                .filter(member -> !isSealedQuery() && member.hasReplica() && member.hasReadError())
+                .map(member -> Objects.requireNonNull(member.stream))
+                .filter(stream -> stream.isOpen() && stream.isResponsive())
+                .toList();
+    }
+
     /** Returns the servers that are known to hold the extent of {@code seal} at the recovery's version. */
     List<ServerState> listHolders(ChunkSeal seal) {
         List<ServerState> holders = new ArrayList<>();

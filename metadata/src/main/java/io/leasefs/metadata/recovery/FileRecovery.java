@@ -100,6 +100,7 @@ final class FileRecovery {
         ChunkRecovery chunk = chunksByIndex.get(answer.getChunkIndex());
         if (chunk != null) {
             chunk.recordAnswer(stream, answer);
+            loss.recordScan(stream, answer);
         } else {
             loss.recordAnswer(answer);
         }

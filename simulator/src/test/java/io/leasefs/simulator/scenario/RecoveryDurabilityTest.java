@@ -436,6 +436,31 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
     }
 
+    /** Only the head has the packet at offset 500,000, and no member has the last. */
+    @Test
+    void acceptedLossWaitsForRepeatedScans() throws IOException {
+        Recording recording = startRecordingInSmallFlushes();
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        recording.getClient().crashProcess();
+        makeRangeUnreadable(pipeline.getFirst(), recording, 20_000, 480_000);
+        makeRangeUnreadable(pipeline.getFirst(), recording, 530_000, 980_000);
+        pipeline.subList(1, 3).forEach(server -> flipBit(server, recording, 505_000));
+        pipeline.forEach(server -> flipBit(server, recording, 995_000));
+        var _ = startRecovery();
+        runForSeconds(3);
+        for (int attempt = 0; attempt < 120 && !cluster.isFileClosed(PATH); attempt++) {
+            try {
+                runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+            } catch (IOException _) {
+                runForSeconds(1);
+            }
+        }
+        long length = cluster.getFile(PATH).extents().getLength();
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(length).isEqualTo(990_000);
+    }
+
     /** Each fence scans the replica with the read error again, which takes longer than the leader's retry interval. */
     @Test
     void repeatedFencesDoNotAccumulateOnASlowDisk() throws IOException {
