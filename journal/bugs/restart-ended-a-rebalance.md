@@ -8,8 +8,9 @@ had returned by its end. A target whose only disk was offline had no space, whic
 **Fix.** A pass counts only if every server and disk was available throughout.
 
 An independent, model-run test of that fix found a gap: for up to 5 s a disk fails its checks but is not offline, and its server reports no space. A heartbeat
-now says so. The trash's purger waits for it too; by reading, it could have evicted if that disk had the free space.
+now says so. Letting the trash's purger wait for such a disk too was undone: the next test showed that errors which take 8 s each then stopped all eviction until
+recordings failed. A failing disk does not count there, as documented.
 
 **Cost.** A rebalance ends up to `dead.server.timeout` later after a disk has failed.
 
-**Tests.** `RebalanceTest.passWithoutTheTargetDoesNotEndTheRebalance`, `waitsForOfflineDiskOfTheTarget` and `waitsForFailingDiskOfTheTarget`; `ClusterSpaceTest`.
+**Tests.** `RebalanceTest.passWithoutTheTargetDoesNotEndTheRebalance`, `waitsForOfflineDiskOfTheTarget` and `waitsForFailingDiskOfTheTarget`.

@@ -41,7 +41,10 @@ public record ClusterSpace(
         for (ChunkServerRecord registration : registrations.getServers()) {
             if (ChunkServerTable.isInService(registration)) {
                 ServerState server = directory.findServer(registration.getStorageId());
-                if (server == null || (server.isResponsive() && hasRecentDiskOutage(server.getUsage()))) {
+                if (server == null
+                        || (server.isResponsive()
+                                && server.getUsage().hasDiskOfflineNanos()
+                                && server.getUsage().getDiskOfflineNanos() < DISK_OUTAGE_GRACE_NANOS)) {
                     return null;
                 }
                 if (server.getUsage().getCapacityBytes() > 0 && !server.isInMaintenance()) {
@@ -59,11 +62,6 @@ public record ClusterSpace(
                 deletingServers.size() == servers.size()
                         ? null
                         : sumSpace(deletingServers, directory, chunkSizeBytes, null));
-    }
-
-    private static boolean hasRecentDiskOutage(ServerUsage usage) {
-        return usage.getHasFailingDisk()
-                || (usage.hasDiskOfflineNanos() && usage.getDiskOfflineNanos() < DISK_OUTAGE_GRACE_NANOS);
     }
 
     private static boolean canDeleteReplicas(ServerState server, ServerDirectory directory) {

@@ -15,7 +15,6 @@ import io.leasefs.protocol.wire.ServerUsage;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,20 +22,6 @@ class ClusterSpaceTest {
     @ParameterizedTest
     @CsvSource({"1, false", "30, true"})
     void spaceIsUnknownDuringShortDiskOutage(long outageSeconds, boolean isKnown) throws IOException {
-        ServerUsage.Builder usage = ServerUsage.newBuilder()
-                .addFailedDisks("/mnt/empty")
-                .setDiskOfflineNanos(TimeUnit.SECONDS.toNanos(outageSeconds));
-
-        assertThat(isSpaceKnown(usage)).isEqualTo(isKnown);
-    }
-
-    @Test
-    void spaceIsUnknownWhileADiskFailsItsChecks() throws IOException {
-        assertThat(isSpaceKnown(ServerUsage.newBuilder().setHasFailingDisk(true)))
-                .isFalse();
-    }
-
-    private static boolean isSpaceKnown(ServerUsage.Builder usage) throws IOException {
         EventLoop loop = new InlineLoop();
         var driver = new StateDriver();
         var storage = new StorageManager(loop, loop, MetadataSettings.DEFAULT, driver.getState(), new LocationStore());
@@ -48,11 +33,14 @@ class ClusterSpaceTest {
         ServerHello.Builder hello = ServerHello.newBuilder()
                 .setName("server")
                 .setEndpoint(ServerEndpoint.newBuilder().setStorageId(1).setAddress("server:1"))
-                .setUsage(usage.setCapacityBytes(1 << 30));
+                .setUsage(ServerUsage.newBuilder()
+                        .setCapacityBytes(1 << 30)
+                        .addFailedDisks("/mnt/empty")
+                        .setDiskOfflineNanos(TimeUnit.SECONDS.toNanos(outageSeconds)));
 
         storage.acceptConnection(new DiscardingConnection(loop))
                 .onMessage(ReportMessage.newBuilder().setHello(hello).build(), Unpooled.EMPTY_BUFFER);
 
-        return storage.measureSpace() != null;
+        assertThat(storage.measureSpace() != null).isEqualTo(isKnown);
     }
 }
