@@ -105,7 +105,7 @@ final class SpoolingRecorder {
     }
 
     private boolean waitForSpace() throws IOException, InterruptedException {
-        while (!splitter.isStopped() && !spool.hasSpace()) {
+        while (!splitter.isStopped() && !splitter.mayReadInput()) {
             if (splitter.exceedsSpool()) {
                 throw new IOException(
                         "it has no boundary within the --spool-size of " + Units.formatSize(spool.getCapacityBytes()));

@@ -152,6 +152,22 @@ final class StreamSplitter {
         stopDeadlineMillis = monotonicMillis.getAsLong() + FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
     }
 
+    /**
+     * Only a boundary in new input makes a remainder uploadable, so one that fills the spool gets input beyond the capacity, until
+     * {@link #exceedsSpool} applies.
+     */
+    synchronized boolean mayReadInput() {
+        if (spool.hasSpace()) {
+            return true;
+        }
+        LiveStream live = stream;
+        if (live == null || !spool.isFullWithoutBacklog()) {
+            return false;
+        }
+        return (live.segment.record.getIsRemainder() && !hasNewInput())
+                || (live.scanner.getBoundary() <= live.segment.record.getPreviousEndOffset() && !hasLongTail(live));
+    }
+
     /** Forces a boundary if the spool is full without one, and returns whether no upload can make room even then. */
     synchronized boolean exceedsSpool() {
         LiveStream live = stream;
@@ -167,7 +183,11 @@ final class StreamSplitter {
                 && stream.check == null
                 && stream.lastTargetOffset >= stream.scanner.getBoundary()
                 && spool.isFullWithoutBacklog()
-                && spool.getLog().getEndOffset() - stream.scanner.getBoundary() > spool.getCapacityBytes() * 3 / 8;
+                && hasLongTail(stream);
+    }
+
+    private boolean hasLongTail(LiveStream live) {
+        return spool.getLog().getEndOffset() - live.scanner.getBoundary() > spool.getCapacityBytes() * 3 / 8;
     }
 
     /** Returns whether this process's input has reached a point from which its files can be played. */

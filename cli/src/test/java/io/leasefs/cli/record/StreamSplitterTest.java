@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.testkit.Clips;
@@ -410,6 +411,32 @@ class StreamSplitterTest extends SimulatedRecorder {
     @ExpectedFailure("a restart begins between key frames if the last one is more than a quarter of the spool back")
     void losesNoFrameAfterCrashInGroupOfPicturesAboveQuarterOfSpool() throws Exception {
         checkCrashInLongGroupOfPictures(2);
+    }
+
+    @Test
+    void continuesRemainderThatFillsTheSpool() throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
+        for (int step = 0; step < 100; step++) {
+            addStep(clip, step);
+        }
+        splitter.suspendInput();
+        uploadSpool();
+        spoolBytes = SpoolLog.MAX_APPEND_BYTES + clip.length / 4L;
+        restartRecorder();
+        assertThat(spool.isFullWithoutBacklog()).isTrue();
+
+        // A read of one byte completes no frame, so the input must not stop there.
+        int offset = clip.length / 2;
+        while (splitter.mayReadInput()) {
+            splitter.addBytes(ByteBuffer.wrap(clip, offset++, 1));
+        }
+        assertThat(offset).isBetween(clip.length / 2 + 2, clip.length * 5 / 8);
+        nowMillis += 10_000;
+        splitter.runTimers();
+        uploadSpool();
+
+        assertThat(Iterables.getLast(filesById.values()).size()).isGreaterThan(clip.length / 4);
+        assertThat(filesById).hasSize(2);
     }
 
     private void checkCrashInLongGroupOfPictures(int spoolToClipRatio) throws Exception {
