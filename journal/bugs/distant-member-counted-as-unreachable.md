@@ -10,6 +10,7 @@ that it has taken so far, so a paused follower delays nothing and a paused leade
 
 **The first fix caused a wrong answer,** found by an independent, model-run test of it. One poll that a paused member delayed by 4 s counted as the stable period of
 `wait-until-safe`, which then judged by the leader's status from before. Now the judged status must be requested after the period, and a poll above 2 s starts the period again.
+The next test showed that silent addresses of removed members then made every poll too slow, so the majority is now one of the members, not of the addresses.
 
 **Cost.** `admin status` takes 5 s while a member is paused or its packets are dropped. `wait-until-safe` takes one more poll, and fails with a round trip above about 400 ms.
 

@@ -66,7 +66,12 @@ public final class MetadataProbe implements AutoCloseable {
                     .filter(future -> future.isDone() && future.join().hasClusterStatus())
                     .map(future -> future.join().getClusterStatus().getServer())
                     .toList();
-            if (servers.size() > addresses.size() / 2) {
+            int memberCount = servers.stream()
+                    .mapToInt(MetadataServerStatus::getMemberAddressesCount)
+                    .map(count -> count == 0 ? addresses.size() : count)
+                    .max()
+                    .orElse(addresses.size());
+            if (servers.size() > Math.min(memberCount, addresses.size()) / 2) {
                 futures.forEach((address, future) -> {
                     boolean isMember = servers.stream()
                             .anyMatch(server -> server.getMemberAddressesList().contains(address));

@@ -96,6 +96,26 @@ final class DistantMemberTest {
         }
     }
 
+    @Test
+    void silentAddressesOutsideTheGroupDoNotDelayAPoll() throws Exception {
+        MetadataServerStatus.Builder server = MetadataServerStatus.newBuilder()
+                .setAddress(addresses.getFirst())
+                .addMemberAddresses(addresses.getFirst())
+                .setIsLeader(true);
+        MetadataResponse response = MetadataResponse.newBuilder()
+                .setClusterStatus(ClusterStatus.newBuilder().setServer(server))
+                .build();
+        for (String address : addresses) {
+            startMember(address, _ -> response, _ -> Duration.ofMinutes(address.equals(addresses.getFirst()) ? 0 : 1));
+        }
+
+        try (var probe = new MetadataProbe(config)) {
+            assertThat(probe.fetchGroupStatus(addresses, MetadataProbe.STATUS_TIMEOUT)
+                            .describeProblems())
+                    .contains("did not answer within 300ms");
+        }
+    }
+
     private void startMembers(String leaderAddress) throws IOException {
         startMembers(leaderAddress, _ -> DISTANT_DELAY, _ -> true);
     }
