@@ -1,5 +1,6 @@
 package io.leasefs.monitoring;
 
+import com.google.common.collect.Range;
 import com.google.common.net.HostAndPort;
 import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.protocol.credentials.NodeCredentials;
@@ -27,14 +28,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
- * server's reports already show that it runs, so it connects only while its certificate is about to expire, and once after
+ * server's reports already show that it runs, so it connects only while its certificate is about to expire, and for a minute after
  * its start, because a killed predecessor has not withdrawn its warning.
  */
 public final class HeartbeatSender implements AutoCloseable {
     private static final long FAREWELL_TIMEOUT_MILLIS = 500;
 
-    /** Not the first round, whose handshakes would compete with the reports in a cold start. */
-    private static final int WITHDRAWAL_ROUND = 2;
+    /**
+     * Not the first round, whose handshakes would compete with the reports in a cold start. The later ones reach the members
+     * that the answers name, and those that were briefly cut off.
+     */
+    private static final Range<Long> WITHDRAWAL_ROUNDS = Range.closed(2L, 7L);
 
     private final EventLoopPool loops = new EventLoopPool("heartbeat", 1);
     private final EventLoop loop = loops.getLoops().getFirst();
@@ -118,7 +122,7 @@ public final class HeartbeatSender implements AutoCloseable {
     private CompletableFuture<Void> sendHeartbeats() {
         Instant warningTime = Instant.ofEpochMilli(heartbeat.getNode().getCertificateExpiryMillis())
                 .minus(NodeRegistry.CERTIFICATE_WARNING_PERIOD);
-        if (!isGateway() && Instant.now().isBefore(warningTime) && roundCount != WITHDRAWAL_ROUND) {
+        if (!isGateway() && Instant.now().isBefore(warningTime) && !WITHDRAWAL_ROUNDS.contains(roundCount)) {
             List.copyOf(peersByAddress.values()).forEach(Peer::closeConnection);
             return CompletableFuture.completedFuture(null);
         }

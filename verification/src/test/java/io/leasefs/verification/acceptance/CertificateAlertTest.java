@@ -3,7 +3,9 @@ package io.leasefs.verification.acceptance;
 import static io.leasefs.testkit.Conditions.waitUntil;
 
 import io.leasefs.cli.cluster.LocalCluster;
+import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.protocol.wire.NodeStatus;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,5 +38,37 @@ class CertificateAlertTest {
                     () -> cluster.client().getClusterStatus().getNodesList().stream()
                             .allMatch(NodeStatus::getIsGateway));
         }
+    }
+
+    @Test
+    void withdrawalReachesMembersThatTheFileDoesNotName(@TempDir Path directory) throws Exception {
+        try (LocalCluster nodes = LocalCluster.createTemporary(
+                directory, TestCluster.MINIMAL_SETTINGS.withTls(true).withMetadataServerCount(3))) {
+            nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(20));
+            nodes.start();
+            LocalNode server = nodes.getChunkServers().getFirst();
+            waitUntil(
+                    "every member has the warning",
+                    () -> countWarnings(nodes, server).equals(List.of(1L, 1L, 1L)));
+
+            nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(100));
+            server.kill();
+            Files.writeString(
+                    server.getConfigFile(),
+                    Files.readString(server.getConfigFile()).replaceAll("(?m)^(metadata.addresses=[^,]*),.*", "$1"));
+            nodes.startNode(server);
+
+            waitUntil(
+                    "no member has the warning",
+                    () -> countWarnings(nodes, server).equals(List.of(0L, 0L, 0L)));
+        }
+    }
+
+    private static List<Long> countWarnings(LocalCluster nodes, LocalNode server) {
+        return nodes.fetchGroupStatus().getStatuses().stream()
+                .map(status -> status.getNodesList().stream()
+                        .filter(node -> node.getName().equals(server.getName()))
+                        .count())
+                .toList();
     }
 }
