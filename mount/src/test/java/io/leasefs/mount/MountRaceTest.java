@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.client.ClientConfig;
@@ -245,7 +246,8 @@ class MountRaceTest {
             uploadManifest("second");
             cluster.getChunkServers().forEach(ChunkServerNode::close);
 
-            assertThat(input.readAllBytes().length).isEqualTo(byteCount);
+            assertThatCode(() -> assertThat(input.readAllBytes().length).isEqualTo(byteCount))
+                    .doesNotThrowAnyException();
         }
     }
 

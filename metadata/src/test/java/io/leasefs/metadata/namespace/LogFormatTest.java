@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SetHold;
 import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.TokenRecord;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -76,6 +77,33 @@ class LogFormatTest {
     @ParameterizedTest
     @CsvSource({"5, 0", "6, 7"})
     void renamedServerStaysDecommissionedFromVersion6(int version, long expectedDecommissionId) throws IOException {
+        StateDriver driver = createStateWithDecommission(version);
+
+        driver.applyEdit(Edit.newBuilder()
+                .setRegisterServer(
+                        ChunkServerRecord.newBuilder().setStorageId(1).setName("old")));
+
+        assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
+                .isEqualTo(expectedDecommissionId);
+    }
+
+    @Test
+    @ExpectedFailure("a replacement that takes a decommissioned server's name takes its decommission too")
+    void renamedServerStaysDecommissionedIfAReplacementTookItsName() throws IOException {
+        StateDriver driver = createStateWithDecommission(LogFormat.CURRENT_VERSION);
+
+        driver.applyEdit(Edit.newBuilder()
+                .setRegisterServer(
+                        ChunkServerRecord.newBuilder().setStorageId(5).setName("chunk-1")));
+        driver.applyEdit(Edit.newBuilder()
+                .setRegisterServer(
+                        ChunkServerRecord.newBuilder().setStorageId(1).setName("old")));
+
+        assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
+                .isEqualTo(7);
+    }
+
+    private static StateDriver createStateWithDecommission(int version) throws IOException {
         var driver = new StateDriver(version);
         for (int storageId = 1; storageId <= 4; storageId++) {
             driver.applyEdit(Edit.newBuilder()
@@ -86,13 +114,7 @@ class LogFormatTest {
         driver.applyEdit(Edit.newBuilder()
                 .setSetDecommission(
                         SetDecommission.newBuilder().setName("chunk-1").setDecommissionId(7)));
-
-        driver.applyEdit(Edit.newBuilder()
-                .setRegisterServer(
-                        ChunkServerRecord.newBuilder().setStorageId(1).setName("old")));
-
-        assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
-                .isEqualTo(expectedDecommissionId);
+        return driver;
     }
 
     private static MetadataState reloadState(MetadataState state, int expectedImageVersion) throws IOException {

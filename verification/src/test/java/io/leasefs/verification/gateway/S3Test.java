@@ -174,6 +174,8 @@ final class S3Test {
                     client.renamePath(sourcePath, targetPath, true);
                 } catch (OutcomeUnknownException _) {
                     // The paused servers cannot confirm the fence of a replaced file.
+                    assertThat(client.listTrashPage(targetPath, null).getEntriesList())
+                            .hasSize(1);
                     assertThatThrownBy(() -> client.getStatus(sourcePath)).isInstanceOf(NotFoundException.class);
                 }
             } finally {
