@@ -8,4 +8,7 @@
 
 **Cost.** None.
 
+**Still open.** The next test showed that the subtracted delay is net of the B-frames' reordering, so `start=4.95` began at the key frame of 5 s
+(`startsDelayedVideoWithReorderedFramesBeforeTheTime`, an expected failure). Only the empty edit should count. No fix was built.
+
 **Test.** `Mp4StartTimeTest.startsVideoThatAnEditListDelaysAtTheTimeOfTheFile`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +76,19 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
             assertThat(decodeFrames(directory, path + "?follow&start=" + (second + 0.5)))
                     .isEqualTo(frames.subList(25 * Math.max(0, second - 3), 125));
         }
+    }
+
+    @Test
+    @ExpectedFailure("with delayed video and B-frames, a start just before a key frame begins at that key frame")
+    void startsDelayedVideoWithReorderedFramesBeforeTheTime(@TempDir Path directory) throws Exception {
+        String path = "/late-reordered-video.mp4";
+        gateway.putFile(
+                path,
+                Clips.runFfmpeg("-itsoffset 3 -f lavfi -i testsrc2=size=160x120:rate=25 -f lavfi -i anoisesrc -t 8"
+                        + " -fps_mode passthrough -c:v libx264 -preset veryfast -bf 3 -g 25 -sc_threshold 0 -c:a aac -f mp4"
+                        + " -movflags default_base_moof+delay_moov+frag_keyframe -"));
+
+        assertThat(decodeFrames(directory, path + "?follow&start=4.95").size()).isEqualTo(100);
     }
 
     @ParameterizedTest

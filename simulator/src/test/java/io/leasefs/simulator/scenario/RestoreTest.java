@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -565,6 +567,68 @@ class RestoreTest {
 
         cluster.restoreBackup(backup);
         runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void mergesSealedReplicasWithUnreadablePacketsInTheMiddle() throws IOException {
+        checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> packetIndex == 100 + 2 * serverIndex);
+    }
+
+    @Test
+    @ExpectedFailure("an unreadable block near the footer hides a whole sealed replica from a restore")
+    void mergesSealedReplicasWithUnreadablePacketsAtTheEnd() throws IOException {
+        assumeTrue(storeType == StoreType.FILE, "only that store reads packets together with the footer");
+        checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> packetIndex == 297 + serverIndex);
+    }
+
+    @Test
+    @ExpectedFailure("the search of a sealed replica stops after 16 unreadable blocks, before its probe offsets")
+    void mergesSealedReplicaBeyondALongUnreadableRange() throws IOException {
+        assumeTrue(storeType == StoreType.FILE, "the ranges are those of that store");
+        checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> serverIndex == 0
+                ? (packetIndex >= 5 && packetIndex < 199) || packetIndex == 280
+                : packetIndex >= 201 && packetIndex < 210);
+    }
+
+    /** Restores an open chunk of 300 packets, each of which is intact on at least one of the three servers. */
+    private void checkRestoreWithUnreadablePackets(BiPredicate<Integer, Integer> isUnreadable) throws IOException {
+        int packetBytes = 8000;
+        startCluster(
+                1,
+                OPTIONS.withServerCounts(1, 3)
+                        .withSettings(
+                                new MetadataSettings(
+                                        4 << 20,
+                                        SETTINGS.leaseTimeout(),
+                                        SETTINGS.deadServerTimeout(),
+                                        SETTINGS.partitionHoldTimeout()),
+                                OPTIONS.chunkServerSettings()));
+        writer = writerClient.createFile(PATH);
+        for (int packetIndex = 0; packetIndex < 300; packetIndex++) {
+            flushBytes(packetBytes);
+        }
+        ByteString backup = cluster.takeBackup();
+        closeAndBackUp();
+        for (int serverIndex = 0; serverIndex < 3; serverIndex++) {
+            SimulatedChunkServer server = cluster.getChunkServers().get(serverIndex);
+            for (int packetIndex = 0; packetIndex < 300; packetIndex++) {
+                if (isUnreadable.test(serverIndex, packetIndex)) {
+                    int offset = packetIndex * packetBytes + packetBytes / 2;
+                    byte[] pattern = Arrays.copyOfRange(writtenBytes, offset, offset + PATTERN_BYTES);
+                    String path =
+                            ScenarioFixture.findStoredBytes(server, pattern).orElseThrow();
+                    SimulatedDisk disk = ScenarioFixture.getDisk(server);
+                    disk.makeSectorUnreadable(path, Bytes.indexOf(disk.readFile(path), pattern));
+                }
+            }
+            server.restartProcess();
+        }
+
+        cluster.restoreBackup(backup);
+        runForSeconds(120);
 
         assertThat(cluster.isFileClosed(PATH)).isTrue();
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
