@@ -32,7 +32,8 @@ import java.util.concurrent.TimeUnit;
  * its start, because a killed predecessor has not withdrawn its warning.
  */
 public final class HeartbeatSender implements AutoCloseable {
-    private static final long FAREWELL_TIMEOUT_MILLIS = 500;
+    /** Includes a new connection to a distant or busy member. Only one that hangs uses it up. */
+    private static final long FAREWELL_TIMEOUT_MILLIS = 5000;
 
     /**
      * Not the first round, whose handshakes would compete with the reports in a cold start. The later ones reach the members

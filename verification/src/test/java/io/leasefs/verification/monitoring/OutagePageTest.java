@@ -110,7 +110,9 @@ final class OutagePageTest {
         nodes.start();
         LocalNode gateway = nodes.getGateways().getFirst();
         LocalNode absentServer = nodes.getMetadataServers().getFirst();
-        waitForStoredGateway(absentServer, "running");
+        for (LocalNode server : nodes.getMetadataServers()) {
+            waitForStoredGateway(server, "running");
+        }
         absentServer.kill();
         gateway.stop();
         for (LocalNode server : nodes.getMetadataServers().subList(1, 3)) {
