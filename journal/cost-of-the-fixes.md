@@ -25,4 +25,10 @@ their idle streams.
 | 3 | 5.2, 37, 67 | 9.7, 1,156, 1,986 | 20.5, 30.5 |
 
 Two runs of the later build had stalls of seconds. In the first, the virtual CPUs waited 45 s for the host, and in the other only 2.5 s. A reading of the change found no cause,
-and one run of 0.2.0 above was worse, so these runs neither show nor exclude a cost.
+and one run of 0.2.0 above was worse, so these runs neither show nor exclude a cost. A second comparison, with `30823ce6` first in each pair, did not repeat the stalls:
+
+| Run | `3f8edbee`: p50, p99, max in ms | `30823ce6` | Servers' CPU per flush in ms: `3f8edbee`, `30823ce6` |
+|---|---|---|---|
+| 1 | 4.8, 31, 50 | 6.2, 60, 172 | 18.2, 21.9 |
+| 2 | 4.7, 33, 57 | 4.2, 28, 61 | 18.4, 17.0 |
+| 3 | 3.9, 27, 63 | 4.2, 31, 50 | 16.0, 17.4 |
