@@ -4,8 +4,9 @@
 
 **Cause.** Only a deliberate stop withdrew the warning. A chunk server with a valid certificate sent nothing.
 
-**Fix.** Such a server sends heartbeats from 10 to 60 s after its start. At first it sent one, and the next test showed that this missed the members that its file does not name.
+**Fix.** From 10 s after its start, such a server sends heartbeats to each member until that one answers, or the warning has expired. At first it sent one, which missed the members that its file
+does not name. Then it sent six, which missed a member that was paused for 80 s. Later tests found both.
 
-**Cost.** One TLS connection to each metadata server for a minute. A member that misses all of them keeps the warning for the 30 minutes.
+**Cost.** One TLS connection to each metadata server for 10 s.
 
 **Test.** `CertificateAlertTest`.

@@ -53,7 +53,7 @@ public final class ChunkServerNode implements AutoCloseable {
     private volatile boolean isClosing;
     private @Nullable RunningServer runningServer;
 
-    private record RunningServer(ChunkServer server, EventLoop loop) {}
+    private record RunningServer(ChunkServer server, EventLoop loop, ReportService reports) {}
 
     private ChunkServerNode() {}
 
@@ -123,6 +123,11 @@ public final class ChunkServerNode implements AutoCloseable {
         return requireNonNull(runningServer).server().getStorageId();
     }
 
+    /** Returns the members that the metadata servers last announced, or none before the first announcement. */
+    public List<String> listMetadataServers() {
+        return requireNonNull(runningServer).reports().listMembers();
+    }
+
     public CompletableFuture<ChunkServerStatistics> fetchStatistics() {
         RunningServer running = requireNonNull(runningServer);
         return CompletableFuture.supplyAsync(running.server()::collectStatistics, running.loop());
@@ -184,7 +189,7 @@ public final class ChunkServerNode implements AutoCloseable {
         } catch (CompletionException e) {
             throw DiskTasks.unwrapIoException(e);
         }
-        runningServer = new RunningServer(server, loop);
+        runningServer = new RunningServer(server, loop, reportService);
         network.bindDataPlane(listener.listenAddress());
         loop.execute(() -> reportService.start(config.metadataAddresses()));
     }

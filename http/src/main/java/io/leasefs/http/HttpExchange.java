@@ -279,18 +279,26 @@ public final class HttpExchange {
         prepareResponse(status, contentType);
         response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
         copyBody(source, length);
+        finishResponse();
     }
 
     /** Sends the status at once, then {@code source} as it becomes available, and closes the connection. */
     public void sendLiveStream(int status, String contentType, long maxBytes, BodySource source) throws IOException {
         prepareResponse(status, contentType);
         setHeader("Connection", "close");
-        if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
-            // Otherwise the close would delimit the body, and a failure would look like its end.
+        // Where the close delimits the body, a failure would look like its end, so even the process's death must reset.
+        boolean isChunked = request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
+        if (isChunked) {
             setHeader("Transfer-Encoding", "chunked");
+        } else {
+            getSocket(endPoint).getChannel().setOption(StandardSocketOptions.SO_LINGER, 0);
         }
         Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
         copyBody(source, maxBytes);
+        if (!isChunked) {
+            getSocket(endPoint).getChannel().setOption(StandardSocketOptions.SO_LINGER, -1);
+        }
+        finishResponse();
     }
 
     /**
@@ -408,7 +416,6 @@ public final class HttpExchange {
         } finally {
             pooledBuffer.release();
         }
-        finishResponse();
     }
 
     private void finishResponse() throws IOException {

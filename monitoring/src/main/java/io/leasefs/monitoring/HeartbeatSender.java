@@ -20,37 +20,46 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
- * server's reports already show that it runs, so it connects only while its certificate is about to expire, and for a minute after
- * its start, because a killed predecessor has not withdrawn its warning.
+ * server's reports already show that it runs, so it connects only while its certificate is about to expire, and after its start
+ * until each member has answered, because a killed predecessor has not withdrawn its warning.
  */
 public final class HeartbeatSender implements AutoCloseable {
     /** Includes a new connection to a distant or busy member. Only one that hangs uses it up. */
     private static final long FAREWELL_TIMEOUT_MILLIS = 5000;
 
-    /**
-     * Not the first round, whose handshakes would compete with the reports in a cold start. The later ones reach the members
-     * that the answers name, and those that were briefly cut off.
-     */
-    private static final Range<Long> WITHDRAWAL_ROUNDS = Range.closed(2L, 7L);
+    /** Not the first round, whose handshakes would compete with the reports in a cold start. After the last, the warning has expired. */
+    private static final Range<Long> WITHDRAWAL_ROUNDS =
+            Range.closed(2L, NodeRegistry.CERTIFICATE_LIFETIME.dividedBy(NodeRegistry.CERTIFICATE_INTERVAL));
 
     private final EventLoopPool loops = new EventLoopPool("heartbeat", 1);
     private final EventLoop loop = loops.getLoops().getFirst();
     private final Map<String, Peer> peersByAddress = new HashMap<>();
+    private final Set<String> answeredAddresses = new HashSet<>();
     private final SocketNetwork network;
+    private final Supplier<List<String>> reportedMembers;
     private NodeHeartbeat heartbeat;
     private List<String> addresses;
     private long roundCount;
 
     private HeartbeatSender(
-            String clusterId, List<String> addresses, NodeCredentials credentials, NodeStatus.Builder node) {
+            String clusterId,
+            List<String> addresses,
+            Supplier<List<String>> reportedMembers,
+            NodeCredentials credentials,
+            NodeStatus.Builder node) {
+        this.reportedMembers = reportedMembers;
         this.network = new SocketNetwork(clusterId, credentials.getTransportSecurity());
         this.addresses = addresses;
         credentials.findCertificateExpiryTime().ifPresent(time -> node.setCertificateExpiryMillis(time.toEpochMilli()));
@@ -71,19 +80,30 @@ public final class HeartbeatSender implements AutoCloseable {
         return new HeartbeatSender(
                         clusterId,
                         metadataAddresses,
+                        List::of,
                         credentials,
                         NodeStatus.newBuilder().setName(name).setIsGateway(true))
                 .startSending();
     }
 
-    /** Starts nothing for a server without a certificate. */
+    /**
+     * Starts nothing for a server without a certificate.
+     *
+     * @param reportedMembers the members that the server's reports have learned, or none. All members can be replaced
+     *     while no heartbeat is due.
+     */
     public static AutoCloseable startForChunkServer(
-            String clusterId, List<String> metadataAddresses, NodeCredentials credentials, String name) {
+            String clusterId,
+            List<String> metadataAddresses,
+            Supplier<List<String>> reportedMembers,
+            NodeCredentials credentials,
+            String name) {
         return credentials.findCertificateExpiryTime().isEmpty()
                 ? () -> {}
                 : new HeartbeatSender(
                                 clusterId,
                                 metadataAddresses,
+                                reportedMembers,
                                 credentials,
                                 NodeStatus.newBuilder().setName(name))
                         .startSending();
@@ -114,6 +134,9 @@ public final class HeartbeatSender implements AutoCloseable {
     }
 
     private void runRound() {
+        if (heartbeat.getIsStopping()) {
+            return;
+        }
         Duration interval = isGateway() ? NodeRegistry.GATEWAY_INTERVAL : NodeRegistry.CERTIFICATE_INTERVAL;
         loop.schedule(interval.toNanos(), this::runRound);
         roundCount++;
@@ -123,12 +146,20 @@ public final class HeartbeatSender implements AutoCloseable {
     private CompletableFuture<Void> sendHeartbeats() {
         Instant warningTime = Instant.ofEpochMilli(heartbeat.getNode().getCertificateExpiryMillis())
                 .minus(NodeRegistry.CERTIFICATE_WARNING_PERIOD);
-        if (!isGateway() && Instant.now().isBefore(warningTime) && !WITHDRAWAL_ROUNDS.contains(roundCount)) {
-            List.copyOf(peersByAddress.values()).forEach(Peer::closeConnection);
-            return CompletableFuture.completedFuture(null);
+        List<String> members = reportedMembers.get();
+        if (!members.isEmpty()) {
+            addresses = members;
+        }
+        List<String> receivers = new ArrayList<>(addresses);
+        if (!isGateway() && Instant.now().isBefore(warningTime)) {
+            receivers.removeIf(
+                    address -> answeredAddresses.contains(address) || !WITHDRAWAL_ROUNDS.contains(roundCount));
+            List.copyOf(peersByAddress.values()).stream()
+                    .filter(peer -> !receivers.contains(peer.address))
+                    .forEach(Peer::closeConnection);
         }
         return CompletableFuture.allOf(
-                addresses.stream().map(address -> peersByAddress.computeIfAbsent(address, Peer::new)).toList().stream()
+                receivers.stream().map(address -> peersByAddress.computeIfAbsent(address, Peer::new)).toList().stream()
                         .map(Peer::sendHeartbeat)
                         .toArray(CompletableFuture[]::new));
     }
@@ -162,6 +193,7 @@ public final class HeartbeatSender implements AutoCloseable {
 
         @Override
         public void onMessage(Membership membership, ByteBuf payload) {
+            answeredAddresses.add(address);
             if (membership.getAddressesCount() > 0) {
                 addresses = membership.getAddressesList();
             }

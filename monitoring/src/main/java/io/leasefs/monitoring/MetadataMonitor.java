@@ -78,7 +78,7 @@ public final class MetadataMonitor implements NodeMonitor {
         MemberOverview overview = NodeCalls.waitForAnswer("the event loop", overviewCollector.fetchLocalOverview());
         ClusterStatus status = overview.getStatus();
         addServerSamples(samples, status.getServer());
-        var diagnosis = new Diagnosis(List.of(overview), Instant.now());
+        var diagnosis = new Diagnosis(List.of(verifyGateways(overview)), Instant.now());
         diagnosis.listFindings().stream()
                 .map(finding -> finding.getAlert().getKind())
                 .distinct()
@@ -95,6 +95,22 @@ public final class MetadataMonitor implements NodeMonitor {
             samples.addGauge(
                     "cluster_gateways", "Gateways that have reported.", gateways.size() - downCount, "state", "live");
         }
+    }
+
+    /** Asks the other members about gateways that seem down, because this server may have missed their stop. */
+    private MemberOverview verifyGateways(MemberOverview local) throws IOException {
+        if (new Diagnosis(List.of(local), Instant.now()).listGateways().stream().noneMatch(Diagnosis::isDown)) {
+            return local;
+        }
+        MemberOverview.Builder merged = local.toBuilder();
+        for (MemberOverview member : NodeCalls.waitForAnswer(
+                        "the metadata servers", overviewCollector.fetchClusterOverview())
+                .getMembersList()) {
+            merged.getStatusBuilder()
+                    .addAllNodes(member.getStatus().getNodesList())
+                    .addAllStoppedGateways(member.getStatus().getStoppedGatewaysList());
+        }
+        return merged.build();
     }
 
     private static void addServerSamples(Samples samples, MetadataServerStatus server) {
@@ -126,7 +142,7 @@ public final class MetadataMonitor implements NodeMonitor {
             for (int replicaCount = 0; replicaCount < counts.length; replicaCount++) {
                 samples.addGauge(
                         "cluster_chunks_at_risk",
-                        "Sealed chunks with fewer than three replicas.",
+                        "Sealed chunks with fewer than three replicas. Three in one failure domain count as two.",
                         counts[replicaCount],
                         "replicas",
                         Integer.toString(replicaCount));

@@ -38,7 +38,7 @@ public final class ReportService {
     private final ServerHello identity;
     private final Map<String, MetadataPeer> peersByAddress = new LinkedHashMap<>();
     private List<String> configuredAddresses = List.of();
-    private Membership membership = Membership.getDefaultInstance();
+    private volatile Membership membership = Membership.getDefaultInstance();
 
     /** @param identity the hello message without its usage */
     public ReportService(
@@ -66,6 +66,11 @@ public final class ReportService {
         table.addChangeListener(chunkId -> forEachConnection(connection -> connection.queueChange(chunkId)));
         volumes.addHealthListener(() -> forEachConnection(ReportConnection::sendUsageNow));
         sendHeartbeats();
+    }
+
+    /** Returns the members of the latest membership, or none before the first. Any thread may call it. */
+    public List<String> listMembers() {
+        return Memberships.listAddresses(membership);
     }
 
     /** Follows the latest membership. The configured addresses are kept, because a restored group starts there. */

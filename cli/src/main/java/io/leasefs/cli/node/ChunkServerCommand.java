@@ -34,7 +34,11 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         ChunkServerNode node = ChunkServerNode.startOnceDiskIsUsable(config, settings, listener);
         ClassPreloader.startPreloading(ChunkServerNode.class);
         AutoCloseable heartbeats = HeartbeatSender.startForChunkServer(
-                config.clusterId(), config.metadataAddresses(), listener.credentials(), config.name());
+                config.clusterId(),
+                config.metadataAddresses(),
+                node::listMetadataServers,
+                listener.credentials(),
+                config.name());
         return startMonitoring(
                 combineResources(node, heartbeats),
                 monitoringAddress,

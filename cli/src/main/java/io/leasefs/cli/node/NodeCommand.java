@@ -51,12 +51,12 @@ public abstract class NodeCommand extends Subcommand {
         };
     }
 
-    /** Returns what closes {@code second}, and then {@code first}. */
+    /** Returns what closes both concurrently, because either can block for the whole CLOSE_TIMEOUT. */
     static AutoCloseable combineResources(AutoCloseable first, AutoCloseable second) {
         return () -> {
-            try (first) {
-                second.close();
-            }
+            Thread thread = Thread.ofPlatform().name("close-second").start(() -> closeNode(second));
+            closeNode(first);
+            thread.join();
         };
     }
 

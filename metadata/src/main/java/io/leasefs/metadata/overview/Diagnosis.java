@@ -215,7 +215,7 @@ public final class Diagnosis {
             addFinding(
                     storage.getSingleReplicaChunkCount() > 0,
                     "chunks_under_replicated",
-                    "%d chunks have fewer than three replicas, and %d of them have one."
+                    "%d chunks have fewer than three replicas or only one failure domain, and %d of them have one replica."
                             .formatted(storage.getUnderReplicatedChunkCount(), storage.getSingleReplicaChunkCount()),
                     "They are being copied. If the count does not fall, start or add chunk servers.");
         }

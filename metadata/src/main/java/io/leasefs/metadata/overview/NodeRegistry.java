@@ -34,10 +34,10 @@ public final class NodeRegistry {
 
     public static final Duration GATEWAY_INTERVAL = Duration.ofSeconds(2);
     public static final Duration CERTIFICATE_INTERVAL = Duration.ofSeconds(10);
+    public static final Duration CERTIFICATE_LIFETIME = Duration.ofMinutes(30);
     public static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
 
     private static final Duration GATEWAY_LIFETIME = Duration.ofDays(7);
-    private static final Duration CERTIFICATE_LIFETIME = Duration.ofMinutes(30);
     private static final int MAX_NODE_COUNT = 10_000;
     private static final int MAX_STOPPED_GATEWAY_COUNT = 1000;
     private static final int MAX_NAME_LENGTH = 300;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.CommandRunner;
@@ -125,6 +126,15 @@ final class OutagePageTest {
         commands.runCommand("admin", "wait-until-safe", "--metadata").assertSuccess();
         CommandResult status = commands.runCommand("admin", "status").assertSuccess();
         assertThat(status.getText()).doesNotContain("metadata_server_unreachable", gateway.getAddress());
+
+        Conditions.waitUntil(
+                "the server that missed the stop considers the gateway down",
+                () -> nodes.fetchGroupStatus().getStatuses().stream()
+                        .flatMap(member -> member.getNodesList().stream())
+                        .anyMatch(Diagnosis::isDown));
+        assertThat(cluster.fetchPath(absentServer, "/metrics").body())
+                .contains("leasefs_metadata_term")
+                .doesNotContain("gateway_down");
     }
 
     private static void waitForStoredGateway(LocalNode server, String state) throws Exception {
