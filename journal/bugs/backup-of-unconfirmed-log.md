@@ -10,6 +10,17 @@ expiry does. An independent, model-run test showed that metadata servers on empt
 
 **Cost.** A leader that no chunk server has reached writes no backup.
 
-**Limit.** A chunk server that stopped before the lost edits confirms the old log too.
-
 **Test.** `OperatorDecisionTest.backupNeedsChunkServerThatConfirmsLog` and `emptyLogReplacesNoBackup`.
+
+## A stale or new chunk server
+
+**Found by** reading. One server that had stopped before the lost edits, or a newly formatted one, confirmed the old log too.
+
+**Fix.** A backup needs more than half of the servers that were registered at the start of the term (`LogConfirmations`). Dead ones count, because a leader on an old log
+declares the absent servers dead by itself. Requiring all was rejected: after a failover, one absent server would prevent every backup.
+
+**Cost.** After a failover, no backup is written while half of the registered servers are down. `remove-server` takes a destroyed one out of the count.
+
+**Limit.** If most servers were down during all the lost edits, and all others are down now, nothing that runs has any evidence of them.
+
+**Tests.** `RestoreTest.backupIsRefusedUntilMostRegisteredServersHaveConfirmedTheLog`, and `backupNeedsChunkServerThatConfirmsLog` on real processes.

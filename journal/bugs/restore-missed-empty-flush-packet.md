@@ -24,6 +24,9 @@ the previous chunk before the flush, the log did not record it either, and every
 
 **Test.** `RestoreTest.writerLogsFlushThatAnEmptyPacketMarkedInTheNextChunk`.
 
-**Still open.** A backup from before that edit misses the flush (`keepsFlushThatAnEmptyPacketMarkedInTheNextChunk`, an expected failure). The restore keeps
-the bytes on disk. Awaiting the edit would make a flush depend on the leader. Resending the last byte would give two chunks different packet boundaries,
+A backup from before that edit still missed the flush. It now stores the flush points that heartbeats have reported
+([the same fix](restore-took-destroyed-chunk-for-deleted.md#a-member-answers)), which `keepsFlushThatAnEmptyPacketMarkedInTheNextChunk` tests while the edit is held back.
+
+**Still open.** A flush after the backup is missed in the same case (`keepsLaterFlushThatAnEmptyPacketMarkedInTheNextChunk`, an expected failure). The restore keeps
+the bytes on disk. Awaiting the edit would not help, because the backup lacks it. Resending the last byte would give two chunks different packet boundaries,
 which copies between overlapping chunks rely on. A flush is also missed if an index of 0.2.0 has an entry for its empty packet.

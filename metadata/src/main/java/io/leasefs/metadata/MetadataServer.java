@@ -58,6 +58,10 @@ import org.slf4j.LoggerFactory;
 public final class MetadataServer implements LogStateMachine, OverviewCollector.Source {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
     private static final Duration LOG_CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Lets the heads report the flushes that preceded the request for a backup. */
+    private static final Duration BACKUP_DELAY = Protocols.REPORT_HEARTBEAT_INTERVAL.multipliedBy(2);
+
     private static final Duration BACKUP_RETRY_DELAY = Duration.ofMillis(100);
     private static final String LOST_REVOCATION_MESSAGE =
             "the leader's log may lack this token's revocation; use the root token";
@@ -278,10 +282,10 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             callback.accept(Responses.wrapFailure(
                     LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.getAdmin().hasReadBackup()) {
-            startBackup(
-                    request.getAdmin().getReadBackup(),
-                    loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos(),
-                    callback);
+            long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
+            loop.schedule(
+                    BACKUP_DELAY.toNanos(),
+                    () -> startBackup(request.getAdmin().getReadBackup(), deadlineNanos, callback));
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {
             editLog.transferLeadership(request.getAdmin().getTransferLeadershipAddress(), callback);
         } else if (request.getAdmin().hasSetMembers()) {
@@ -334,19 +338,17 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 return;
             }
             Failure refusal = getStorage().findServiceRefusal();
+            String backupRefusal = getStorage().getLeader().findBackupRefusal();
             if (refusal != null) {
                 callback.accept(Responses.wrapFailure(refusal));
-            } else if (getStorage().getLeader().hasConfirmation()) {
-                StateSnapshot snapshot = state.takeBackupSnapshot();
+            } else if (backupRefusal == null) {
+                StateSnapshot snapshot = getStorage().getLeader().takeBackupSnapshot();
                 editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
             } else if (loop.getNanoTime() - deadlineNanos < 0) {
                 loop.schedule(BACKUP_RETRY_DELAY.toNanos(), () -> startBackup(request, deadlineNanos, callback));
             } else {
-                callback.accept(
-                        Responses.wrapFailure(
-                                LeaseFsException.createFailure(
-                                        ErrorCode.UNAVAILABLE,
-                                        "no chunk server has confirmed this leader's log, so it may be an old copy; start a chunk server")));
+                callback.accept(Responses.wrapFailure(
+                        LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", backupRefusal)));
             }
         });
     }

@@ -305,7 +305,7 @@ public final class ReplicaManager {
                 .build();
     }
 
-    /** After a read error the leader asks again. */
+    /** After a read error the leader asks again. A damaged index marks the replica corrupt, which lets a scan replace it. */
     private CompletableFuture<FenceResult> describeSealedReplica(
             SealedReplica replica, FenceReplica command, FenceResult absentResult) {
         return DiskTasks.submitTask(
@@ -318,11 +318,17 @@ public final class ReplicaManager {
                                 .setIsPresent(true)
                                 .setIsVersionDurable(true)
                                 .build()))
-                .exceptionally(error -> {
-                    recordError(replica, DiskTasks.unwrapIoException(error));
-                    return absentResult.toBuilder()
+                .exceptionallyCompose(error -> {
+                    IOException cause = DiskTasks.unwrapIoException(error);
+                    if (cause instanceof DamagedReplicaException && !replica.isCorrupt() && isInTable(replica)) {
+                        return handleDamage(replica, cause)
+                                .thenCompose(_ -> describeSealedReplica(replica, command, absentResult));
+                    }
+                    recordError(replica, cause);
+                    return completedFuture(absentResult.toBuilder()
                             .setDamage(ReplicaDamage.newBuilder().setHasReadError(true))
-                            .build();
+                            .setNeedsRescan(true)
+                            .build());
                 });
     }
 

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.replica;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
@@ -27,6 +28,7 @@ final class SealedProgress {
     private static final int MIN_PROBE_STEP_BYTES = 64;
 
     private final SealedReplica replica;
+    private final SealedBounds bounds;
     private final Progress extent;
     private final long maxFlushPoint;
     private final NavigableSet<Long> probeOffsets;
@@ -35,7 +37,8 @@ final class SealedProgress {
     private SealedProgress(SealedReplica replica, long maxFlushPoint, List<Long> probeOffsets) throws IOException {
         this.replica = replica;
         this.probeOffsets = new TreeSet<>(probeOffsets);
-        extent = replica.readExtent();
+        bounds = replica.readBounds();
+        extent = bounds.extent();
         this.maxFlushPoint =
                 maxFlushPoint == 0 ? extent.getEndOffset() : Math.min(maxFlushPoint, extent.getEndOffset());
     }
@@ -49,6 +52,9 @@ final class SealedProgress {
     }
 
     private FenceResult searchFromEnd() throws IOException {
+        if (!bounds.isStartKnown() || !bounds.isEndKnown()) {
+            return listIntactExtents();
+        }
         long flushPoint = 0;
         for (long endOffset = extent.getEndOffset(); flushPoint == 0 && endOffset > extent.getStartOffset(); ) {
             long startOffset = Math.max(extent.getStartOffset(), endOffset - Protocols.MAX_READ_BYTES);
@@ -70,7 +76,7 @@ final class SealedProgress {
         Progress prefix = readIntactPackets(extent.getStartOffset(), extent.getEndOffset());
         ReplicaDamage.Builder damage = ReplicaDamage.newBuilder();
         for (long offset = prefix.getEndOffset(); offset < extent.getEndOffset(); ) {
-            Progress laterExtent = damage.getLaterExtentsCount() < MAX_EXTENT_COUNT ? findExtentAfter(offset) : null;
+            Progress laterExtent = findExtentAfter(offset, damage.getLaterExtentsCount());
             if (laterExtent == null) {
                 damage.setTail(Tail.DAMAGED);
                 break;
@@ -78,21 +84,35 @@ final class SealedProgress {
             damage.addLaterExtents(laterExtent);
             offset = laterExtent.getEndOffset();
         }
+        if (!bounds.isEndKnown()) {
+            damage.setTail(Tail.DAMAGED);
+        }
+        if (!bounds.isStartKnown()) {
+            damage.addLaterExtents(0, prefix);
+        }
         return FenceResult.newBuilder()
-                .setDurable(prefix)
+                .setDurable(bounds.isStartKnown() ? prefix : Progress.getDefaultInstance())
+                .setNeedsRescan(bounds.needsRescan())
                 .setSealedEndOffset(extent.getEndOffset())
-                .setDamage(damage.setHasReadError(readErrorCount > 0))
+                .setDamage(damage.setHasReadError(readErrorCount > 0 || bounds.needsRescan()))
                 .build();
     }
 
-    /** A damaged packet's length is unknown, so this probes at growing distances and at the requested offsets, and then reads backwards to the damage. */
-    private @Nullable Progress findExtentAfter(long damagedOffset) throws IOException {
+    /** A damaged packet's length is unknown, so this probes at growing distances and at the requested offsets, and then reads backwards to the damage.
+     * Once a limit of the search is reached, only the requested offsets are probed. */
+    private @Nullable Progress findExtentAfter(long damagedOffset, int extentCount) throws IOException {
         long lastOffset = extent.getEndOffset() - 1;
         long offset = damagedOffset;
-        while (offset < lastOffset && readErrorCount < MAX_READ_ERROR_COUNT) {
+        while (offset < lastOffset) {
             long minStepBytes = readErrorCount > 0 ? Packets.MAX_PAYLOAD_BYTES : MIN_PROBE_STEP_BYTES;
             long maxOffset = Math.min(requireNonNullElse(probeOffsets.higher(offset), lastOffset), lastOffset);
-            offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), maxOffset);
+            if (readErrorCount < MAX_READ_ERROR_COUNT && extentCount < MAX_EXTENT_COUNT) {
+                offset = Math.min(offset + Math.max(minStepBytes, (offset - damagedOffset) / 16), maxOffset);
+            } else if (probeOffsets.contains(maxOffset)) {
+                offset = maxOffset;
+            } else {
+                break;
+            }
             // A read that fails searches its whole range for the packet, so a probe asks for one byte.
             if (readIntactPackets(offset, offset + 1).getEndOffset() > offset) {
                 return prependIntactPackets(

@@ -1,12 +1,20 @@
 package io.leasefs.chunkserver.store;
 
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable replica that serves only its sealed extent. */
 public non-sealed interface SealedReplica extends StoredReplica {
     boolean isCorrupt();
+
+    /**
+     * Does what {@link #readExtent} does, and tells whether a rebuilt index may lack packets at its ends.
+     *
+     * @throws DamagedReplicaException if the index is damaged, unless the replica is marked corrupt and a scan replaces it
+     */
+    SealedBounds readBounds() throws IOException;
 
     /**
      * Returns the stored packets around a range if they and the index are in memory, and otherwise null. They are

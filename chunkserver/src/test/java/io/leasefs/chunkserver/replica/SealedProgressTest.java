@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.FenceReplica;
@@ -21,8 +22,9 @@ class SealedProgressTest {
     void probesOfDamagedReplicaRequestFewBytes() throws IOException {
         var requestedBytes = new AtomicLong();
         SealedReplica replica = Reflection.newProxy(SealedReplica.class, (_, method, arguments) -> {
-            if (method.getName().equals("readExtent")) {
-                return Progress.newBuilder().setEndOffset(REPLICA_BYTES).build();
+            if (method.getName().equals("readBounds")) {
+                return SealedBounds.fromStoredExtent(
+                        Progress.newBuilder().setEndOffset(REPLICA_BYTES).build());
             }
             requestedBytes.addAndGet((int) arguments[1]);
             throw new DamagedReplicaException("every packet is damaged", null);

@@ -9,6 +9,8 @@ import io.leasefs.metadata.namespace.StateListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.CommittedFlushes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,19 @@ public final class FlushTracker implements StateListener {
     public long getCommittedFlushPoint(FileInode file) {
         History history = historiesByFileId.get(file.id());
         return history == null || history.last.epoch != getWriterEpoch(file) ? 0 : history.last.flushPoint;
+    }
+
+    /** Returns {@link #getCommittedFlushPoint} by file id, for the files whose logged flush point is lower. */
+    public Map<Long, Long> getCommittedFlushPoints() {
+        Map<Long, Long> flushPointsByFileId = new HashMap<>();
+        for (long fileId : historiesByFileId.keySet()) {
+            if (namespace.findInode(fileId) instanceof FileInode file
+                    && file.isOpen()
+                    && getCommittedFlushPoint(file) > file.flushPoint()) {
+                flushPointsByFileId.put(fileId, getCommittedFlushPoint(file));
+            }
+        }
+        return flushPointsByFileId;
     }
 
     /** Matches no heartbeat of a restored file, because those may be about chunks that the backup lacks. */

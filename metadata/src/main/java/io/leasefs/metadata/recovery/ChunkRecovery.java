@@ -355,10 +355,13 @@ final class ChunkRecovery {
         return List.copyOf(names);
     }
 
-    /** Returns the responsive members whose unsealed replica has had a read error, and which therefore scan it at each fence. */
+    /** Returns the responsive members that scan their replica at each fence after a read error: it is unsealed, or lacks its index. */
     List<ReportStream> listRescanningMembers() {
-        return members.stream()
-                .filter(member -> !isSealedQuery() && member.hasReplica() && member.hasReadError())
+        return Stream.concat(
+                        members.stream()
+                                .filter(member -> member.needsRescan()
+                                        || (!isSealedQuery() && member.hasReplica() && member.hasReadError())),
+                        streamSealedHolders().filter(Member::needsRescan))
                 .map(member -> Objects.requireNonNull(member.stream))
                 .filter(stream -> stream.isOpen() && stream.isResponsive())
                 .toList();
@@ -499,6 +502,10 @@ final class ChunkRecovery {
         /** Returns whether another fence may find more packets. */
         boolean hasReadError() {
             return answer != null && answer.getDamage().getHasReadError();
+        }
+
+        boolean needsRescan() {
+            return answer != null && answer.getNeedsRescan();
         }
 
         /** Returns whether the member answered with a replica that will be stale, for lack of the new version. */

@@ -6,6 +6,7 @@ import io.leasefs.metadata.liveness.PositionAnnouncer;
 import io.leasefs.metadata.liveness.ServerMonitor;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.DelayedDeletes;
 import io.leasefs.metadata.recovery.RecoveryManager;
@@ -53,7 +54,8 @@ public final class StorageLeader implements ReportListener {
     private final PeerLinkMonitor peerLinks;
     private final PositionAnnouncer announcer;
     private final OpenChunkMonitor openChunks;
-    private boolean hasConfirmation;
+    private final LogConfirmations confirmations;
+    private final FlushTracker flushes;
 
     StorageLeader(
             LeaderContext context,
@@ -66,6 +68,7 @@ public final class StorageLeader implements ReportListener {
             FlushTracker flushes) {
         this.context = context;
         this.sweeper = sweeper;
+        this.flushes = flushes;
         LeaderTerm term = LeaderTerm.newBuilder()
                 .setGeneration(state.getIdAllocator().getGeneration())
                 .setTerm(context.getTerm())
@@ -91,6 +94,7 @@ public final class StorageLeader implements ReportListener {
             stopWork();
         });
 
+        confirmations = new LogConfirmations(scope);
         announcer = new PositionAnnouncer(scope);
         openChunks = new OpenChunkMonitor(scope);
         decommissions = new Decommissions(scope);
@@ -143,12 +147,18 @@ public final class StorageLeader implements ReportListener {
      * and an expiry could discard a file that the lost edits have published, restored or put on hold.
      */
     public boolean isLogConfirmed() {
-        return hasConfirmation || scope.state().getChunkServers().getServers().isEmpty();
+        return confirmations.hasAnyConfirmation()
+                || scope.state().getChunkServers().getServers().isEmpty();
     }
 
-    /** Unlike {@link #isLogConfirmed}, is false for a new log, which may have replaced a lost one. */
-    public boolean hasConfirmation() {
-        return hasConfirmation;
+    /** Returns why the log may be an old copy, whose backup could replace a complete one, or null. */
+    public @Nullable String findBackupRefusal() {
+        return confirmations.findBackupRefusal();
+    }
+
+    /** Includes the flush points that only heartbeats have reported, so that a restore notices if their bytes are gone. */
+    public StateSnapshot takeBackupSnapshot() {
+        return scope.state().takeBackupSnapshot().withFlushPoints(flushes.getCommittedFlushPoints());
     }
 
     /** Ends all commands and edits of this term. Idempotent. */
@@ -170,9 +180,7 @@ public final class StorageLeader implements ReportListener {
             restoreMonitor.tryRecordLoss();
             return;
         }
-        hasConfirmation = hasConfirmation
-                || scope.directory().getServers().stream()
-                        .anyMatch(server -> server.getStream().hasAcceptedTerm(scope.term()));
+        confirmations.recordConfirmations();
         lostEdits.tryEndChecks(
                 () -> scope.directory().getServers().forEach(server -> announcer.addStream(server.getStream())));
         boolean wasViewComplete = monitor.isViewComplete();

@@ -3,7 +3,6 @@ package io.leasefs.simulator.scenario;
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -17,12 +16,15 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.disk.ResourceLimitException;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReadBackup;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,7 @@ class RestoreTest {
     private static final String PATH = "/recording";
     private static final int CHUNK_BYTES = 150_000;
     private static final int PATTERN_BYTES = 32;
+    private static final int LONG_CHUNK_PACKET_BYTES = 8000;
     private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withSettings(
             new MetadataSettings(
                     CHUNK_BYTES,
@@ -484,12 +488,10 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A restored chunk whose replicas are all destroyed counts as deleted if one of its members answers")
     void waitsIfEveryHolderOfAMovedChunkIsDestroyed() throws IOException {
         startRecording(1);
         flushBytes(1000);
-        ByteString backup = cluster.takeBackup();
+        ByteString backup = requestBackup();
         closeAndBackUp();
         var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
         client = cluster.createClient();
@@ -502,6 +504,48 @@ class RestoreTest {
         runForSeconds(60);
 
         assertThat(cluster.isFileClosed(PATH)).isFalse();
+    }
+
+    @Test
+    void waitsWithAlertIfEveryMemberHasLostTheDiskOfARestoredChunk() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3).withLayout(2, 3));
+        setFailed(listDisks(1), true);
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = requestBackup();
+        writerClient.crashProcess();
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        listDisks(1).forEach(disk -> disk.setFailed(false));
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.replaceDisks(List.of(server.getDisks().getFirst()));
+            server.startProcess();
+        }
+
+        cluster.restoreBackup(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        client = cluster.createClient();
+        assertThat(getStatus().getAlertsList())
+                .anyMatch(alert -> alert.getCause().contains("hold 0 bytes, but 1000 bytes were flushed"));
+        acceptLossOnceAllowed();
+        assertThat(client.readFile(PATH)).isEmpty();
+    }
+
+    @Test
+    void backupIsRefusedUntilMostRegisteredServersHaveConfirmedTheLog() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 6));
+        List<SimulatedChunkServer> servers = cluster.getChunkServers();
+        servers.forEach(SimulatedNode::crashProcess);
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        servers.getFirst().startProcess();
+        replaceDisks(servers.subList(1, 2));
+        runForSeconds(2);
+
+        assertThatThrownBy(this::requestBackup).hasMessageContaining("only 1 of 5 chunk servers have confirmed");
+
+        servers.subList(2, 4).forEach(SimulatedNode::startProcess);
+        assertThat(requestBackup()).isNotEmpty();
     }
 
     /** Closes a file of {@code packetCount} packets of 1,000 bytes after a backup, while two members are down. */
@@ -578,24 +622,125 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure("an unreadable block near the footer hides a whole sealed replica from a restore")
     void mergesSealedReplicasWithUnreadablePacketsAtTheEnd() throws IOException {
-        assumeTrue(storeType == StoreType.FILE, "only that store reads packets together with the footer");
         checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> packetIndex == 297 + serverIndex);
     }
 
     @Test
-    @ExpectedFailure("the search of a sealed replica stops after 16 unreadable blocks, before its probe offsets")
     void mergesSealedReplicaBeyondALongUnreadableRange() throws IOException {
-        assumeTrue(storeType == StoreType.FILE, "the ranges are those of that store");
-        checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> serverIndex == 0
-                ? (packetIndex >= 5 && packetIndex < 199) || packetIndex == 280
-                : packetIndex >= 201 && packetIndex < 210);
+        ByteString backup = closeLongChunkAfterBackup();
+        damagePackets(
+                (serverIndex, packetIndex) -> serverIndex == 0
+                        ? (packetIndex >= 5 && packetIndex < 199) || packetIndex == 280
+                        : packetIndex >= 201 && packetIndex < 210,
+                this::makeUnreadable);
+
+        assertRestoreKeepsAllBytes(backup);
     }
 
-    /** Restores an open chunk of 300 packets, each of which is intact on at least one of the three servers. */
+    @Test
+    void mergesSealedReplicasWithMoreExtentsThanASearchLists() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        damagePackets(
+                (serverIndex, packetIndex) ->
+                        serverIndex == 0 ? packetIndex < 140 && packetIndex % 2 == 1 : packetIndex == 200,
+                this::flipBit);
+
+        assertRestoreKeepsAllBytes(backup);
+    }
+
+    @Test
+    void mergesSealedReplicasWithUnreadableIndexes() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        damageIndexes(cluster.getChunkServers().subList(0, 2), SimulatedDisk::makeSectorUnreadable);
+        damagePackets(
+                (serverIndex, packetIndex) ->
+                        serverIndex == 0 ? packetIndex == 0 : packetIndex == 150 || packetIndex == 280,
+                this::makeUnreadable);
+
+        assertRestoreKeepsAllBytes(backup);
+    }
+
+    @Test
+    void recoversSealedReplicasWhoseIndexesAloneAreDamaged() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        damageIndexes(cluster.getChunkServers(), SimulatedDisk::flipBit);
+
+        assertRestoreKeepsAllBytes(backup);
+    }
+
+    /** A read has marked the replicas corrupt, so a scan supplies their extents. */
+    @Test
+    void waitsIfTheIndexAndTheLastPacketOfEverySealedReplicaAreUnreadable() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        makeIndexesUnreadable();
+        damagePackets((_, packetIndex) -> packetIndex == 299, this::makeUnreadable);
+        AsyncReader reader = cluster.waitForResult(writerClient.getAsyncClient().openFile(PATH));
+        var _ = reader.read(writtenBytes.length - 1, ByteBuffer.allocate(1));
+        runForSeconds(10);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(120);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        acceptLossOnceAllowed();
+        assertThat(client.getStatus(PATH).length()).isEqualTo(299 * LONG_CHUNK_PACKET_BYTES);
+    }
+
+    @Test
+    void acceptedLossWaitsForRepeatedScansOfASealedReplicaWithoutIndex() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        makeIndexesUnreadable();
+        damagePackets(
+                (serverIndex, packetIndex) -> serverIndex == 0
+                        ? (packetIndex >= 130 && packetIndex < 250) || packetIndex >= 252
+                        : packetIndex >= 250,
+                this::makeUnreadable);
+
+        cluster.restoreBackup(backup);
+        acceptLossOnceAllowed();
+
+        assertThat(client.getStatus(PATH).length()).isEqualTo(252 * LONG_CHUNK_PACKET_BYTES);
+    }
+
+    @Test
+    void acceptedLossWaitsForSealedReplicasThatCannotBeOpened() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        listDisks(0)
+                .forEach(disk -> disk.setOpenFault(
+                        path -> path.equals("state") ? null : new ResourceLimitException("too many open files")));
+        cluster.restoreBackup(backup);
+        runForSeconds(15);
+        client = cluster.createClient();
+
+        assertThatThrownBy(() -> runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH)))
+                .hasMessageContaining("may find more packets");
+    }
+
+    private void acceptLossOnceAllowed() {
+        client = cluster.createClient();
+        for (int attempt = 0; attempt < 300 && !cluster.isFileClosed(PATH); attempt++) {
+            runForSeconds(1);
+            try {
+                runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+            } catch (IOException e) {
+                assertThat(e).hasMessageMatching(".*(have not answered|is not stuck|may find more packets).*");
+            }
+        }
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+    }
+
+    /** Each packet must be intact on at least one of the three servers. */
     private void checkRestoreWithUnreadablePackets(BiPredicate<Integer, Integer> isUnreadable) throws IOException {
-        int packetBytes = 8000;
+        ByteString backup = closeLongChunkAfterBackup();
+        damagePackets(isUnreadable, this::makeUnreadable);
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+
+        assertRestoreKeepsAllBytes(backup);
+    }
+
+    /** Returns a backup that lists a chunk of 300 packets as open. */
+    private ByteString closeLongChunkAfterBackup() throws IOException {
         startCluster(
                 1,
                 OPTIONS.withServerCounts(1, 3)
@@ -608,25 +753,64 @@ class RestoreTest {
                                 OPTIONS.chunkServerSettings()));
         writer = writerClient.createFile(PATH);
         for (int packetIndex = 0; packetIndex < 300; packetIndex++) {
-            flushBytes(packetBytes);
+            flushBytes(LONG_CHUNK_PACKET_BYTES);
         }
         ByteString backup = cluster.takeBackup();
         closeAndBackUp();
+        // This empties the caches. After read errors in its start, the log store would give no final answer for an
+        // hour.
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        runForSeconds(5);
+        return backup;
+    }
+
+    private interface DiskFault {
+        void injectFault(SimulatedDisk disk, String path, int position);
+    }
+
+    private void makeIndexesUnreadable() throws IOException {
+        damageIndexes(cluster.getChunkServers(), SimulatedDisk::makeSectorUnreadable);
+    }
+
+    /** Finds the footer of each replica by the chunk id, version and extent in its trailer. */
+    private void damageIndexes(List<SimulatedChunkServer> servers, DiskFault fault) throws IOException {
+        FileInode file = cluster.getFile(PATH);
+        byte[] trailer = ByteBuffer.allocate(36)
+                .putLong(file.id())
+                .putInt(0)
+                .putLong(file.extents().getVersion(0))
+                .putLong(0)
+                .putLong(writtenBytes.length)
+                .array();
+        servers.forEach(server -> damageStoredBytes(server, trailer, fault));
+    }
+
+    private void makeUnreadable(SimulatedChunkServer server, int offset) {
+        damageStoredBytes(
+                server,
+                Arrays.copyOfRange(writtenBytes, offset, offset + PATTERN_BYTES),
+                SimulatedDisk::makeSectorUnreadable);
+    }
+
+    private static void damageStoredBytes(SimulatedChunkServer server, byte[] pattern, DiskFault fault) {
+        String path = ScenarioFixture.findStoredBytes(server, pattern).orElseThrow();
+        SimulatedDisk disk = ScenarioFixture.getDisk(server);
+        fault.injectFault(disk, path, Bytes.indexOf(disk.readFile(path), pattern));
+    }
+
+    private void damagePackets(
+            BiPredicate<Integer, Integer> isDamaged, BiConsumer<SimulatedChunkServer, Integer> fault) {
         for (int serverIndex = 0; serverIndex < 3; serverIndex++) {
             SimulatedChunkServer server = cluster.getChunkServers().get(serverIndex);
             for (int packetIndex = 0; packetIndex < 300; packetIndex++) {
-                if (isUnreadable.test(serverIndex, packetIndex)) {
-                    int offset = packetIndex * packetBytes + packetBytes / 2;
-                    byte[] pattern = Arrays.copyOfRange(writtenBytes, offset, offset + PATTERN_BYTES);
-                    String path =
-                            ScenarioFixture.findStoredBytes(server, pattern).orElseThrow();
-                    SimulatedDisk disk = ScenarioFixture.getDisk(server);
-                    disk.makeSectorUnreadable(path, Bytes.indexOf(disk.readFile(path), pattern));
+                if (isDamaged.test(serverIndex, packetIndex)) {
+                    fault.accept(server, packetIndex * LONG_CHUNK_PACKET_BYTES + LONG_CHUNK_PACKET_BYTES / 2);
                 }
             }
-            server.restartProcess();
         }
+    }
 
+    private void assertRestoreKeepsAllBytes(ByteString backup) throws IOException {
         cluster.restoreBackup(backup);
         runForSeconds(120);
 
@@ -812,12 +996,28 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A backup misses a flush whose empty packet is the first of its chunk, until the writer has logged it")
     void keepsFlushThatAnEmptyPacketMarkedInTheNextChunk() throws IOException {
         breakPipelineAfterUnflushedBytes();
+        MessageRule seals = cluster.getNetwork()
+                .holdMessages(Envelope.matchMessage(
+                        MetadataRequest.class, request -> request.getEdit().hasSealChunks()));
         writer.flushBytes();
-        ByteString backup = cluster.takeBackup();
+        ByteString backup = requestBackup();
+        assertThat(cluster.getFile(PATH).flushPoint()).isZero();
+        seals.removeRule();
+        closeAndBackUp();
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    @ExpectedFailure("a restore misses a flush after its backup whose empty packet is the first of its chunk")
+    void keepsLaterFlushThatAnEmptyPacketMarkedInTheNextChunk() throws IOException {
+        breakPipelineAfterUnflushedBytes();
+        ByteString backup = requestBackup();
+        writer.flushBytes();
         closeAndBackUp();
 
         restoreBackup(backup);
@@ -1304,6 +1504,18 @@ class RestoreTest {
     private void flushBytes(int byteCount) throws IOException {
         writeBytes(byteCount);
         writer.flushBytes();
+    }
+
+    /** Takes a backup through the leader, which adds what heartbeats have reported to the committed state. */
+    private ByteString requestBackup() throws IOException {
+        MetadataResponse response = cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                .sendRequest(MetadataRequest.newBuilder()
+                        .setAdmin(AdminRequest.newBuilder()
+                                .setReadBackup(ReadBackup.newBuilder().setBackupId(1)))));
+        if (response.hasFailure()) {
+            throw LeaseFsException.fromFailure(response.getFailure());
+        }
+        return response.getBackupBytes();
     }
 
     private ByteString closeAndBackUp() throws IOException {

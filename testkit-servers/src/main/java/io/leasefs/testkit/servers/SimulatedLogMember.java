@@ -289,9 +289,18 @@ public final class SimulatedLogMember {
             refuseCommand(callback);
         }
 
+        /** Answers with the whole image as one part. */
         @Override
         public void startBackup(ReadBackup request, FrozenImage image, Consumer<MetadataResponse> callback) {
-            refuseCommand(callback);
+            ByteString.Output output = ByteString.newOutput();
+            try {
+                image.writeImage(output);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            loop.execute(() -> callback.accept(MetadataResponse.newBuilder()
+                    .setBackupBytes(output.toByteString())
+                    .build()));
         }
 
         @Override

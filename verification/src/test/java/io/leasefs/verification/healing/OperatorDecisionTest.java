@@ -167,6 +167,10 @@ final class OperatorDecisionTest {
         assertThat(backup).hasContent("earlier");
 
         fixture.nodes.startNode(fixture.nodes.getChunkServers().getFirst());
+        fixture.runCommand("admin", "backup", backup.toString()).assertFailure("only 1 of 6 chunk servers");
+        assertThat(backup).hasContent("earlier");
+
+        fixture.nodes.startNodes(fixture.nodes.getChunkServers().subList(1, 4));
         fixture.runCommand("admin", "backup", backup.toString()).assertSuccess();
     }
 

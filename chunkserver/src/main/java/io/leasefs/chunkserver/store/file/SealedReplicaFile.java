@@ -3,11 +3,13 @@ package io.leasefs.chunkserver.store.file;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
+import io.leasefs.chunkserver.store.packet.PacketScan;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file of packets and their index. A server holds one of these per sealed replica, so it has few fields. */
 final class SealedReplicaFile implements SealedReplica {
+    private record LoadedIndex(PacketIndex packets, SealedBounds bounds) {}
+
     private final FileReplicaStore store;
     private final long fileId;
     private final int chunkIndex;
@@ -64,8 +68,13 @@ final class SealedReplicaFile implements SealedReplica {
 
     @Override
     public Progress readExtent() throws IOException {
+        return readBounds().extent();
+    }
+
+    @Override
+    public SealedBounds readBounds() throws IOException {
         try (PacketReader reader = openReader()) {
-            return loadIndex(reader).extent();
+            return loadIndex(reader).bounds();
         }
     }
 
@@ -74,13 +83,14 @@ final class SealedReplicaFile implements SealedReplica {
         try (PacketReader reader = openReader()) {
             PacketIndex index = store.indexCache.getIfPresent(serialNumber);
             try {
-                return reader.readPackets(index != null ? index : loadIndex(reader), offset, length);
+                return reader.readPackets(
+                        index != null ? index : loadIndex(reader).packets(), offset, length);
             } catch (IOException e) {
                 if (index == null || !isCorrupt) {
                     throw e;
                 }
                 // A scan may have built the cached index during read errors that have ended.
-                return reader.readPackets(loadIndex(reader), offset, length);
+                return reader.readPackets(loadIndex(reader).packets(), offset, length);
             }
         }
     }
@@ -106,21 +116,28 @@ final class SealedReplicaFile implements SealedReplica {
         return store.changeDirectory(() -> store.disk.deleteFile(getPath()));
     }
 
-    private PacketIndex loadIndex(PacketReader reader) throws IOException {
+    private LoadedIndex loadIndex(PacketReader reader) throws IOException {
         PacketIndex index;
+        SealedBounds bounds;
         try {
             index = extent == null
                     ? IndexFooter.readFooter(reader.file(), getChunkId(), version)
                     : reader.scanSealedExtent(extent);
+            bounds = SealedBounds.fromStoredExtent(index.extent());
         } catch (DamagedReplicaException e) {
             if (!isCorrupt) {
                 throw e;
             }
             // The packets may be intact, and may be the only ones left.
-            index = reader.scanPackets(reader.file().getSize());
+            long fileBytes = reader.file().getSize();
+            PacketScan scan = reader.scanDurableBytes(fileBytes);
+            index = scan.index();
+            // A scan that misses packets finds no more entries than the footer has, so it cannot overstate its length.
+            bounds = scan.getSealedBounds(
+                    fileBytes, extent == null ? IndexFooter.getFooterBytes(index.entryCount()) : 0);
         }
         store.indexCache.put(serialNumber, index);
-        return index;
+        return new LoadedIndex(index, bounds);
     }
 
     private synchronized PacketReader openReader() throws IOException {

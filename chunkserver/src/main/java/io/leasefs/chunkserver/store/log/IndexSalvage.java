@@ -99,7 +99,7 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, FailedBlocks failedBl
             if (scan.index().entryCount() == 0 || (!isVerified && scan.damage() != null)) {
                 throw new IOException("the index and the packets are damaged");
             }
-            return new LoadedIndex(extents, scan.index(), true);
+            return new LoadedIndex(extents, scan.index(), scan.getSealedBounds(extents.getSizeBytes(), 0), true);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.log;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Unsealed;
 import io.leasefs.chunkserver.store.packet.FailedBlocks;
@@ -30,7 +31,7 @@ final class LogReader {
     private static final int MAX_CACHED_PART_COUNT = 256;
 
     /** The decoded index of a sealed replica. One that {@code isRebuilt} may lack packets, and must not be stored. */
-    record LoadedIndex(ExtentMap extents, PacketIndex packets, boolean isRebuilt) {}
+    record LoadedIndex(ExtentMap extents, PacketIndex packets, SealedBounds bounds, boolean isRebuilt) {}
 
     /** A read of one state of a replica. */
     interface EntryRead<T> {
@@ -190,14 +191,12 @@ final class LogReader {
             }
             SealedIndex index = SealedIndex.parseFrom(bytes);
             ExtentMap extents = ExtentMap.decodeExtents(index.getExtents());
-            return new LoadedIndex(
-                    extents,
-                    IndexFooter.decodeFooter(
-                            index.getFooter().asReadOnlyByteBuffer().slice(),
-                            extents.getSizeBytes(),
-                            chunkId,
-                            seal.getVersion()),
-                    false);
+            PacketIndex packets = IndexFooter.decodeFooter(
+                    index.getFooter().asReadOnlyByteBuffer().slice(),
+                    extents.getSizeBytes(),
+                    chunkId,
+                    seal.getVersion());
+            return new LoadedIndex(extents, packets, SealedBounds.fromStoredExtent(packets.extent()), false);
         } catch (IOException | IllegalArgumentException error) {
             throw DamagedReplicaException.classifyReadError("replica of chunk " + chunkId + ": " + error, error);
         }

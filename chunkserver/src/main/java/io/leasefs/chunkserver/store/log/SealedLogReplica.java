@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store.log;
 
 import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.log.CatalogEntry.Sealed;
 import io.leasefs.chunkserver.wire.LogRecord;
@@ -96,10 +97,14 @@ final class SealedLogReplica implements SealedReplica {
 
     @Override
     public Progress readExtent() throws IOException {
+        return readBounds().extent();
+    }
+
+    @Override
+    public SealedBounds readBounds() throws IOException {
         LogReader reader = store.getLog().reader();
         return reader.readReplica(
-                serialNumber,
-                entry -> reader.readIndex((Sealed) entry).packets().extent());
+                serialNumber, entry -> reader.readIndex((Sealed) entry).bounds());
     }
 
     @Override

@@ -22,8 +22,12 @@ public final class IndexFooter {
 
     private IndexFooter() {}
 
+    public static int getFooterBytes(int entryCount) {
+        return entryCount * ENTRY_BYTES + TRAILER_BYTES;
+    }
+
     public static ByteBuffer encodeFooter(ChunkId chunkId, long version, PacketIndex index) {
-        ByteBuffer footer = ByteBuffer.allocate(index.entryCount() * ENTRY_BYTES + TRAILER_BYTES);
+        ByteBuffer footer = ByteBuffer.allocate(getFooterBytes(index.entryCount()));
         for (int entryIndex = 0; entryIndex < index.entryCount(); entryIndex++) {
             footer.putLong(index.offsets()[entryIndex]).putLong(index.positions()[entryIndex]);
         }
@@ -39,12 +43,12 @@ public final class IndexFooter {
         try {
             long fileBytes = file.getSize();
             checkFooter(fileBytes >= TRAILER_BYTES, "is truncated");
-            ByteBuffer footer = readTail(file, fileBytes, (int) Math.min(fileBytes, FIRST_READ_BYTES));
+            ByteBuffer footer = readTrailer(file, fileBytes);
             int entryCount = footer.getInt(footer.limit() - ENTRY_COUNT_DISTANCE);
             checkFooter(
                     entryCount > 0 && entryCount <= fileBytes / PacketIndex.ENTRY_SPACING_BYTES + 1,
                     "has an invalid entryCount");
-            int footerBytes = entryCount * ENTRY_BYTES + TRAILER_BYTES;
+            int footerBytes = getFooterBytes(entryCount);
             checkFooter(footerBytes < fileBytes, "is longer than the file");
             footer = footerBytes <= footer.limit()
                     ? footer.slice(footer.limit() - footerBytes, footerBytes)
@@ -88,6 +92,15 @@ public final class IndexFooter {
                 offsets[0] <= extent.getStartOffset() && extent.getStartOffset() < extent.getEndOffset(),
                 "has an invalid extent");
         return new PacketIndex(extent, packetBytes, entryCount, offsets, positions);
+    }
+
+    /** Returns bytes that end with the trailer. Those before it may belong to an unreadable packet, and are then omitted. */
+    private static ByteBuffer readTrailer(ReadableFile file, long fileBytes) throws IOException {
+        try {
+            return readTail(file, fileBytes, (int) Math.min(fileBytes, FIRST_READ_BYTES));
+        } catch (IOException _) {
+            return readTail(file, fileBytes, TRAILER_BYTES);
+        }
     }
 
     private static ByteBuffer readTail(ReadableFile file, long fileBytes, int tailBytes) throws IOException {

@@ -31,11 +31,6 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     private record Block(long index, long failureNumber) {}
 
-    /** Indexes the intact packets within the first {@code limitBytes}. */
-    public PacketIndex scanPackets(long limitBytes) throws IOException {
-        return scanDurableBytes(limitBytes).index();
-    }
-
     /** Indexes a file of packets that was sealed to {@code extent}. It throws unless all are intact and cover it. */
     public PacketIndex scanSealedExtent(Progress extent) throws IOException {
         PacketScan scan = scanDurableBytes(file.getSize());
@@ -47,7 +42,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         return scan.index().withExtent(extent.getStartOffset(), extent.getEndOffset());
     }
 
-    /** Does what {@link #scanPackets} does, and describes the damage too. */
+    /** Indexes the intact packets within the first {@code limitBytes}, and describes the damage. */
     public PacketScan scanDurableBytes(long limitBytes) throws IOException {
         return new PacketScanner(new PacketIndexBuilder()).scanPackets(this, limitBytes, _ -> true);
     }

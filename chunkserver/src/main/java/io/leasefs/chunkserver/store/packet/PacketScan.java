@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.packet;
 
+import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import org.jspecify.annotations.Nullable;
@@ -13,4 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param hasDeviceError whether a read failed for another reason than a missing file or record, so that it may succeed later
  */
 public record PacketScan(
-        PacketIndex index, Progress prefix, @Nullable ReplicaDamage damage, boolean hasDeviceError) {}
+        PacketIndex index, Progress prefix, @Nullable ReplicaDamage damage, boolean hasDeviceError) {
+
+    /** Describes a sealed replica of {@code storedBytes}, of which the last {@code footerBytes} are no packets. */
+    public SealedBounds getSealedBounds(long storedBytes, int footerBytes) {
+        boolean hasPackets = index.entryCount() > 0;
+        return new SealedBounds(
+                index.extent().toBuilder().clearFlushPoint().build(),
+                hasPackets && index.positions()[0] == 0,
+                hasPackets && index.packetBytes() + footerBytes == storedBytes,
+                hasDeviceError);
+    }
+}
