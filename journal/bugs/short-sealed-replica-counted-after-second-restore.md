@@ -21,17 +21,32 @@ It still counted if its server was absent during the second restore, or if the l
 first (`ExtentReporter`). The leader compares it with the log, and has a short one marked corrupt (`ShortReplicas`). It stores nothing per chunk.
 
 **Cost.** Only after a restore or an accepted loss of metadata, and while replicas from before it remain: up to 16 index reads per second and server
-after each failover or restart. By calculation a pass over 376,000 replicas takes 6.5 hours, and 2,500 servers give the leader 40,000 lookups per second;
+until a pass has ended. By calculation a pass over 376,000 replicas takes 6.5 hours, and 2,500 servers give the leader 40,000 lookups per second;
 neither was measured. A short replica counts until the pass reaches it, and a chunk server of 0.2.0 makes no pass.
-
-**Still open.** An independent, model-run test of this fix showed that window on real processes: `fsck` and `wait-until-safe` exited with 0 during it
-(`shortSealedReplicaDoesNotCountBehindManyNewerReplicas`, an expected failure). Letting them wait for the pass was rejected, because each step of a rolling restart
-begins a new one, for as long as replicas from before the restore exist. A pass that is needed once per generation needs a durable record of its end; that was not built.
 
 **Rejected.** A length in the full reports changes the catalog of both stores, and slows every failover. A check of only the files that a restore recovered
 misses the backup that lists the chunk as sealed.
 
 **Tests.** `shortSealedReplicaDoesNotCountIfItReturnsAfterSecondRestore` and `shortSealedReplicaDoesNotCountIfTheBackupListsItsChunkAsSealed`.
+
+## `fsck` and `wait-until-safe` during the pass
+
+**Found by** an independent, model-run test of that fix, on real processes: both exited with 0 before the pass had reached a short replica.
+
+**Cause.** Nothing told the leader that a pass was unfinished. It could not be awaited either, because every restart and failover began a new one.
+
+**Fix.** A pass ends with an id, which the leader answers once it counts none of the short replicas. Each disk then gets a marker file for the generation
+(`CheckedGenerations`), so a rolled-back or returning disk is checked, and a restarted one is not. Heartbeats carry the lowest checked generation. Until it is current,
+`wait-until-safe` waits, and `fsck` fails for the chunks on that server. A replica whose index cannot be read is verified and read again, where it used to be skipped.
+
+**Cost.** Those two commands wait or fail for the length of one pass after each restore or accepted loss of metadata, and while a restored file is stuck in recovery.
+Five fields in the protocols, and one empty file per disk and generation.
+
+**Tests.** `RestoreTest.reportsUncheckedReplicasUntilAShortOneIsFound`, `restartsDoNotRepeatAFinishedCheckButARolledBackDiskDoes` and
+`RedundancyTest.clusterWithUncheckedReplicasIsNotSafe`.
+
+**Still open.** The short replica is replaced only when the pass reaches it (`shortSealedReplicaDoesNotCountBehindManyNewerReplicas`, an expected failure). Only a replica's
+index has its extent, so finding it sooner needs more disk reads per second, or the new catalog that was rejected above.
 
 ## A full server
 

@@ -89,6 +89,10 @@ public final class CommandProcessor {
         }
     }
 
+    void requestVerification(ChunkId chunkId) {
+        scrubber.requestVerification(chunkId);
+    }
+
     List<Long> listRunningCopyIds() {
         return copier.listCopyIds();
     }
@@ -130,6 +134,9 @@ public final class CommandProcessor {
 
     private void runCommand(ReportConnection connection, ReportCommand command) {
         connection.acknowledgeTerm(command.getTerm());
+        if (command.hasFinishedExtentCheckId()) {
+            connection.finishExtentCheck(command.getFinishedExtentCheckId());
+        }
         if (command.hasDecommissionId()) {
             pipelineService.setDecommissionId(command.getDecommissionId());
         }

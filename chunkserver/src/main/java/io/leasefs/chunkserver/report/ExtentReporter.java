@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersions;
@@ -16,11 +17,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one leader the extent of each sealed replica of an earlier generation. A leader counts sealed replicas by their version,
  * and only a restore can give a chunk bytes that a replica of its version lacks. Confined to the server's loop.
+ *
+ * <p>A check covers all replicas of the disks that have had none in this generation. It ends when the leader has answered that it counts no
+ * short one.
  */
 final class ExtentReporter {
     private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
@@ -30,6 +35,15 @@ final class ExtentReporter {
 
     private static final int LISTED_REPLICAS_PER_STEP = 16_384;
 
+    private enum Phase {
+        IDLE,
+        LOADING_MARKERS,
+        LISTING,
+        READING,
+        AWAITING_ANSWER
+    }
+
+    private final ReportService service;
     private final EventLoop loop;
     private final VolumeSet volumes;
     private final ReplicaTable table;
@@ -42,23 +56,33 @@ final class ExtentReporter {
     private final FenceResults.Builder extents = FenceResults.newBuilder();
     private @Nullable ChunkId lastListedChunkId;
     private int runningReadCount;
-    private boolean isListed;
+    private Phase phase = Phase.IDLE;
+    private List<Volume> checkedVolumes = List.of();
+    private long checkId;
     private boolean isStopped;
 
     /** @param generation that of the leader at the other end of {@code connection} */
-    ExtentReporter(EventLoop loop, VolumeSet volumes, ReplicaTable table, ReportConnection connection, int generation) {
-        this.loop = loop;
-        this.volumes = volumes;
-        this.table = table;
+    ExtentReporter(ReportService service, ReportConnection connection, int generation) {
+        this.service = service;
+        this.loop = service.loop;
+        this.volumes = service.volumes;
+        this.table = service.table;
         this.connection = connection;
         this.generation = generation;
-        loop.schedule(STEP_INTERVAL.toNanos(), this::runStep);
+        loop.execute(this::runStep);
     }
 
     /** Includes a replica that a disk has brought back, or that has displaced another. */
     void onReplicaChanged(ChunkId chunkId) {
         if (table.findReplica(chunkId) instanceof SealedReplica replica) {
             queueReplica(replica);
+        }
+    }
+
+    void finishCheck(long finishedCheckId) {
+        if (phase == Phase.AWAITING_ANSWER && finishedCheckId == checkId) {
+            checkedVolumes.forEach(volume -> service.checkedGenerations.storeMarker(volume, generation));
+            phase = Phase.IDLE;
         }
     }
 
@@ -77,23 +101,55 @@ final class ExtentReporter {
             return;
         }
         loop.schedule(STEP_INTERVAL.toNanos(), this::runStep);
-        if (extents.getSealedExtentsCount() > 0) {
+        if (phase == Phase.READING && replicas.isEmpty() && runningReadCount == 0) {
+            phase = Phase.AWAITING_ANSWER;
+            checkId = loop.getRandom().nextLong();
+            extents.setExtentCheckId(checkId);
+        }
+        if (extents.getSealedExtentsCount() > 0 || extents.hasExtentCheckId()) {
             connection.queueMessage(ReportMessage.newBuilder().setFenceResults(extents.build()));
             extents.clear();
         }
-        if (!isListed) {
-            List<SealedReplica> page = table.listCurrentReplicas(lastListedChunkId, LISTED_REPLICAS_PER_STEP);
-            page.forEach(this::queueReplica);
-            isListed = page.size() < LISTED_REPLICAS_PER_STEP;
-            lastListedChunkId = isListed ? null : page.getLast().getChunkId();
+        if (phase == Phase.IDLE) {
+            startCheck();
+        } else if (phase == Phase.LISTING) {
+            listReplicas();
         }
-        for (int count = runningReadCount; isListed && count < MAX_READS_PER_STEP && !replicas.isEmpty(); ) {
+        for (int count = runningReadCount;
+                phase != Phase.LISTING && count < MAX_READS_PER_STEP && !replicas.isEmpty(); ) {
             SealedReplica replica = replicas.removeLast();
             if (!replica.isCorrupt() && replica.equals(table.findReplica(replica.getChunkId()))) {
                 readExtent(replica);
                 count++;
             }
         }
+    }
+
+    private void startCheck() {
+        List<Volume> candidates = service.checkedGenerations.listUncheckedVolumes(generation);
+        if (candidates.isEmpty()) {
+            return;
+        }
+        phase = Phase.LOADING_MARKERS;
+        CompletableFuture<?>[] loads = candidates.stream()
+                .map(volume -> service.checkedGenerations.loadMarker(volume, generation))
+                .toArray(CompletableFuture[]::new);
+        DiskTasks.handleCompletion(loop, CompletableFuture.allOf(loads), () -> {
+            checkedVolumes = service.checkedGenerations.listUncheckedVolumes(generation).stream()
+                    .filter(candidates::contains)
+                    .toList();
+            phase = checkedVolumes.isEmpty() ? Phase.IDLE : Phase.LISTING;
+        });
+    }
+
+    private void listReplicas() {
+        List<SealedReplica> page = table.listCurrentReplicas(lastListedChunkId, LISTED_REPLICAS_PER_STEP);
+        page.stream()
+                .filter(replica -> checkedVolumes.contains(volumes.getVolume(replica)))
+                .forEach(this::queueReplica);
+        boolean isLastPage = page.size() < LISTED_REPLICAS_PER_STEP;
+        lastListedChunkId = isLastPage ? null : page.getLast().getChunkId();
+        phase = isLastPage ? Phase.READING : Phase.LISTING;
     }
 
     private void readExtent(SealedReplica replica) {
@@ -108,10 +164,11 @@ final class ExtentReporter {
                 },
                 error -> {
                     runningReadCount--;
-                    // Damage is left to the scrubber.
-                    if (!(error instanceof DamagedReplicaException)) {
-                        replicas.addFirst(replica);
+                    // The replica is read again, unless the verification marks it corrupt.
+                    if (error instanceof DamagedReplicaException) {
+                        service.commandProcessor.requestVerification(replica.getChunkId());
                     }
+                    replicas.addFirst(replica);
                 });
     }
 

@@ -155,8 +155,14 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
             queueMessage(ReportMessage.newBuilder().setTermAccepted(term));
             service.forEachConnection(ReportConnection::stopExtentReports);
             if (term.getGeneration() > 0 && !isClosed) {
-                extentReporter = new ExtentReporter(service.loop, service.volumes, table, this, term.getGeneration());
+                extentReporter = new ExtentReporter(service, this, term.getGeneration());
             }
+        }
+    }
+
+    void finishExtentCheck(long checkId) {
+        if (extentReporter != null) {
+            extentReporter.finishCheck(checkId);
         }
     }
 

@@ -32,6 +32,7 @@ public final class ReportService {
     final VolumeSet volumes;
     final ReplicaTable table;
     final CommandProcessor commandProcessor;
+    final CheckedGenerations checkedGenerations;
     final int sliceReplicaCount;
 
     private final PipelineService pipelineService;
@@ -54,6 +55,7 @@ public final class ReportService {
         this.network = network;
         this.identity = identity;
         this.volumes = volumes;
+        this.checkedGenerations = new CheckedGenerations(loop, volumes);
         this.table = table;
         this.pipelineService = pipelineService;
         this.commandProcessor = commandProcessor;
@@ -124,6 +126,7 @@ public final class ReportService {
                 .setReplicaCount(table.getReplicaCount())
                 .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())
+                .setCheckedGeneration(checkedGenerations.getMinGeneration())
                 .setDecommissionId(pipelineService.getDecommissionId())
                 .addAllUnreachablePeers(pipelineService.listUnreachablePeers())
                 .build();

@@ -130,6 +130,16 @@ public final class VolumeSet {
         return volumes.size();
     }
 
+    /** Returns the disks that are in service. */
+    public List<Volume> listWorkingVolumes() {
+        return volumes.stream().filter(volume -> !volume.isFailed()).toList();
+    }
+
+    /** Returns whether {@code volume} is in service again, and its replicas are not all in the table yet. */
+    public boolean isReturning(Volume volume) {
+        return returningVolumes.contains(volume);
+    }
+
     public ServerState getState() {
         return Objects.requireNonNull(state, "the volumes are not loaded");
     }

@@ -18,6 +18,7 @@ public final class FsckCommand extends ClientCommand {
     private long chunkCount;
     private long underReplicatedCount;
     private long missingCount;
+    private long uncheckedCount;
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
@@ -28,6 +29,11 @@ public final class FsckCommand extends ClientCommand {
         if (underReplicatedCount + missingCount > 0) {
             throw new IOException("%d chunks under %s lack three current replicas; see 'leasefs admin status'"
                     .formatted(underReplicatedCount + missingCount, path));
+        }
+        if (uncheckedCount > 0) {
+            throw new IOException(
+                    "%d chunks under %s have a replica whose length has not been checked since the restore; 'leasefs admin wait-until-safe' waits for that"
+                            .formatted(uncheckedCount, path));
         }
     }
 
@@ -40,6 +46,7 @@ public final class FsckCommand extends ClientCommand {
         chunkCount += health.getChunkCount();
         underReplicatedCount += health.getUnderReplicatedChunkCount();
         missingCount += health.getMissingChunkCount();
+        uncheckedCount += health.getUncheckedChunkCount();
         if (health.getUnderReplicatedChunkCount() + health.getMissingChunkCount() > 0) {
             stdout.printLine(
                     "%s: %d chunks, %d under-replicated, %d missing",

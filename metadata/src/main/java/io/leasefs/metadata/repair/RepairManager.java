@@ -14,9 +14,9 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
 import java.util.Objects;
@@ -125,8 +125,8 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         markChanged(chunkId);
     }
 
-    public void onSealedExtents(ReportStream stream, List<ReplicaReport> reports) {
-        shortReplicas.checkExtents(stream, reports);
+    public void onSealedExtents(ReportStream stream, FenceResults results) {
+        shortReplicas.checkExtents(stream, results);
     }
 
     /** Reports a chunk that the log has just sealed, cut or deleted. */
@@ -205,6 +205,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                         + queue.countChunks(RepairQueue.OFFLINE_DISK_LEVEL))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
                 .setUnknownReplicaCount(unknownCount)
+                .setUncheckedServerCount(shortReplicas.countUncheckedServers())
                 .setIssuedDeleteCount(deletes.getIssuedCount());
         if (missingCount > 0) {
             status.addAlerts(

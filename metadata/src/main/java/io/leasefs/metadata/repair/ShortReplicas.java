@@ -1,16 +1,22 @@
 package io.leasefs.metadata.repair;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.FenceReplica;
+import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
 
 /**
@@ -20,36 +26,75 @@ import java.util.Queue;
 final class ShortReplicas {
     private static final int MAX_RETRIES_PER_TICK = 1024;
 
-    private record SealedExtent(ReportStream stream, ReplicaReport report) {}
+    private static final long FENCE_RETRY_NANOS = 3_000_000_000L;
+
+    private static final class SealedExtent {
+        final ReportStream stream;
+        final ReplicaReport report;
+        boolean isFenced;
+        long fenceNanos;
+
+        SealedExtent(ReportStream stream, ReplicaReport report) {
+            this.stream = stream;
+            this.report = report;
+        }
+    }
 
     private final LeaderScope scope;
 
-    /** The replicas of chunks that are still in recovery, and those whose stream refused the command. */
+    /** The replicas of chunks that are still in recovery, and the short ones that still count. */
     private final Queue<SealedExtent> pendingExtents = new ArrayDeque<>();
+
+    /** Has the stream of each of {@link #pendingExtents}. */
+    private final Multiset<ReportStream> pendingStreams = HashMultiset.create();
+
+    private final Map<ReportStream, Long> unansweredCheckIdsByStream = new LinkedHashMap<>();
 
     ShortReplicas(LeaderScope scope) {
         this.scope = scope;
     }
 
-    void checkExtents(ReportStream stream, List<ReplicaReport> reports) {
-        reports.forEach(report -> checkExtent(new SealedExtent(stream, report)));
+    void checkExtents(ReportStream stream, FenceResults results) {
+        results.getSealedExtentsList().forEach(report -> checkExtent(new SealedExtent(stream, report)));
+        if (results.hasExtentCheckId()) {
+            unansweredCheckIdsByStream.put(stream, results.getExtentCheckId());
+        }
     }
 
     void retryChecks() {
         for (int count = Math.min(pendingExtents.size(), MAX_RETRIES_PER_TICK); count > 0; count--) {
-            checkExtent(pendingExtents.remove());
+            SealedExtent extent = pendingExtents.remove();
+            pendingStreams.remove(extent.stream);
+            checkExtent(extent);
         }
+        unansweredCheckIdsByStream
+                .entrySet()
+                .removeIf(entry -> !entry.getKey().isOpen() || tryAnswerCheck(entry.getKey(), entry.getValue()));
     }
 
-    /** A server reports every extent again on its next stream. */
+    int countUncheckedServers() {
+        return (int) scope.directory().getServers().stream()
+                .filter(server -> server.isResponsive()
+                        && server.getCheckedGeneration() < scope.term().getGeneration())
+                .count();
+    }
+
+    private boolean tryAnswerCheck(ReportStream stream, long checkId) {
+        return !pendingStreams.contains(stream)
+                && scope.commands().addCommand(stream, command -> command.setFinishedExtentCheckId(checkId));
+    }
+
+    /** A server repeats an unanswered check on its next stream. */
     private void checkExtent(SealedExtent extent) {
-        if (extent.stream().isOpen() && !tryCheckExtent(extent.stream(), extent.report())) {
+        if (extent.stream.isOpen() && !tryCheckExtent(extent)) {
             pendingExtents.add(extent);
+            pendingStreams.add(extent.stream);
         }
     }
 
     /** Returns false if the check must be repeated. */
-    private boolean tryCheckExtent(ReportStream stream, ReplicaReport report) {
+    private boolean tryCheckExtent(SealedExtent extent) {
+        ReplicaReport report = extent.report;
         FileInode file = scope.state().getNamespace().findFile(report.getFileId());
         int chunkIndex = report.getChunkIndex();
         if (file == null || chunkIndex < 0) {
@@ -68,12 +113,33 @@ final class ShortReplicas {
                 && report.getDurable().getEndOffset() >= endOffset) {
             return true;
         }
+        var chunkId = new ChunkId(file.id(), chunkIndex);
+        if (extent.isFenced && !mayCountReplica(extent.stream, chunkId)) {
+            return true;
+        }
+        if (extent.isFenced && scope.getNanos() - extent.fenceNanos < FENCE_RETRY_NANOS) {
+            return false;
+        }
         FenceReplica.Builder query = FenceReplica.newBuilder()
                 .setPipelineId(PipelineIds.MATCH_BY_VERSION)
                 .setVersion(report.getVersion())
                 .setMaxFlushPoint(endOffset)
                 .setRequiredExtent(
                         Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset));
-        return scope.commands().addFence(stream, new ChunkId(file.id(), chunkIndex), query);
+        if (scope.commands().addFence(extent.stream, chunkId, query)) {
+            extent.isFenced = true;
+            extent.fenceNanos = scope.getNanos();
+        }
+        return false;
+    }
+
+    private boolean mayCountReplica(ReportStream stream, ChunkId chunkId) {
+        ChunkReplicas replicas = scope.replicas().getReplicas(chunkId);
+        return !stream.isReportComplete()
+                || replicas.sealedHolders().contains(stream)
+                || replicas.trackedReplicas().stream()
+                        .anyMatch(replica -> replica.stream().equals(stream)
+                                && !replica.isDuplicate()
+                                && replica.getState() == ReplicaState.SEALED);
     }
 }

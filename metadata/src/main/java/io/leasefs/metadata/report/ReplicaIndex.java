@@ -4,6 +4,7 @@ import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -132,6 +133,20 @@ public final class ReplicaIndex {
             }
         });
         return chunkIndexes;
+    }
+
+    /** Counts the {@code chunkIndexes} of {@code file} with a replica from before a restore whose server is still checking its lengths. */
+    public int countUncheckedChunks(FileInode file, BitSet chunkIndexes) {
+        int generation = state.getIdAllocator().getGeneration();
+        if (!directory.mayHaveUncheckedServer(generation)) {
+            return 0;
+        }
+        return (int) chunkIndexes.stream()
+                .filter(index -> index < file.extents().getCount()
+                        && ChunkVersions.getGeneration(file.extents().getVersion(index)) < generation)
+                .filter(index -> getReplicas(new ChunkId(file.id(), index)).sealedHolders().stream()
+                        .anyMatch(holder -> holder.getServer().getCheckedGeneration() < generation))
+                .count();
     }
 
     /** Returns false for the id of a directory or a trash entry, which only a lost part of the log can have given to a file. */

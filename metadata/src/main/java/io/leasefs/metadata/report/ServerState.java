@@ -61,6 +61,11 @@ public final class ServerState implements PlacementCandidate {
         return usage;
     }
 
+    /** Returns the generation whose leader has checked the lengths of the server's replicas. A release before 0.3.0 has no check to wait for. */
+    public int getCheckedGeneration() {
+        return usage.hasCheckedGeneration() ? usage.getCheckedGeneration() : Integer.MAX_VALUE;
+    }
+
     @Override
     public boolean isCutOff() {
         return isCutOff;

@@ -318,7 +318,7 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onFenceResults(ReportStream stream, FenceResults results) {
-        repair.onSealedExtents(stream, results.getSealedExtentsList());
+        repair.onSealedExtents(stream, results);
         recoveries.onFenceResults(stream, results);
         delayedDeletes.onFenceResults(results);
     }

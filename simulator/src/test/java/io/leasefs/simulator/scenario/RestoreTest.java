@@ -21,6 +21,7 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -896,7 +897,75 @@ class RestoreTest {
         checkShortReplicaIsReplacedWithinAMinute(1200);
     }
 
+    @Test
+    void reportsUncheckedReplicasUntilAShortOneIsFound() throws IOException {
+        ShortReplica replica = restoreWithShortReplica(1200);
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isEqualTo(3);
+        assertThat(getHealth().getUncheckedChunkCount()).isPositive();
+        MessageRule fences = cluster.getNetwork().dropMessages(Messages.FENCE);
+        runForSeconds(120);
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isOne();
+        assertThat(getHealth().getUncheckedChunkCount()).isPositive();
+
+        // The dropped fence has reset the connection, so the check starts again.
+        fences.removeRule();
+        runForSeconds(100);
+
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+        assertThat(getHealth().getUncheckedChunkCount()).isZero();
+        assertIsReplaced(replica);
+    }
+
+    @Test
+    void restartsDoNotRepeatAFinishedCheckButARolledBackDiskDoes() throws IOException {
+        ShortReplica replica = restoreWithShortReplica(400);
+        var snapshot = ScenarioFixture.getDisk(replica.server()).takeSnapshot();
+        runForSeconds(60);
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        runForSeconds(5);
+        assertThat(getStatus().getStorage().getIsViewComplete()).isTrue();
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+
+        replica.server().crashProcess();
+        ScenarioFixture.getDisk(replica.server()).restoreSnapshot(snapshot);
+        replica.server().startProcess();
+        runForSeconds(5);
+
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isOne();
+        runForSeconds(60);
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+        assertIsReplaced(replica);
+    }
+
+    @Test
+    void checkOfReplicasEndsAlthoughAnIndexIsDamaged() throws IOException {
+        closeLongChunkAfterBackup();
+        damageIndexes(cluster.getChunkServers().subList(0, 1), SimulatedDisk::flipBit);
+
+        restoreBackup(cluster.takeBackup());
+
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+    }
+
+    private FileHealth getHealth() throws IOException {
+        return cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
+                .entries()
+                .getFirst()
+                .health();
+    }
+
     private void checkShortReplicaIsReplacedWithinAMinute(int newerFileCount) throws IOException {
+        ShortReplica replica = restoreWithShortReplica(newerFileCount);
+        runForSeconds(60);
+
+        assertIsReplaced(replica);
+    }
+
+    /** The replica of chunk 0 on {@code server} ends before {@code endOffset}. */
+    private record ShortReplica(SimulatedChunkServer server, int endOffset) {}
+
+    private ShortReplica restoreWithShortReplica(int newerFileCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
         writer = writerClient.createFile(PATH);
         flushBytes(1000);
@@ -920,11 +989,14 @@ class RestoreTest {
         assertThat(client.readFile(PATH)).hasSize(1000);
 
         restoreBackup(newerBackup);
-        runForSeconds(60);
+        return new ShortReplica(server, endOffset);
+    }
 
+    private void assertIsReplaced(ShortReplica replica) {
         assertThat(cluster.isFullyReplicated(PATH)).isTrue();
         assertThat(ScenarioFixture.findStoredBytes(
-                        server, Arrays.copyOfRange(writtenBytes, endOffset - PATTERN_BYTES, endOffset)))
+                        replica.server(),
+                        Arrays.copyOfRange(writtenBytes, replica.endOffset() - PATTERN_BYTES, replica.endOffset())))
                 .isPresent();
     }
 
