@@ -1,22 +1,23 @@
-# After frequent appends, a lost append can answer for a new one (partly fixed)
+# After frequent appends, or with the clock set back, a lost write answered for a new one
 
-**Found by** an independent, model-run test of [epochs from the clock](reissued-id-read-as-the-lost-file.md). A file had 400 appends in a minute. All metadata servers
-started from old directories, and took another append before they detected the loss. Reads then returned either append.
+**Found by** independent, model-run tests of [epochs from the clock](reissued-id-read-as-the-lost-file.md). A file had hundreds of appends in a minute. All metadata servers
+started from old directories, and took another append before they detected the loss. `cat` then returned a lost chunk, and true replicas were deleted as surplus.
 
-**Cause.** With more than one grant per second, the epoch runs ahead of the clock. Both logs then issue the previous epoch plus one.
+**Cause.** File id, chunk index and epoch identify a sealed replica. With more than one grant per second, the epoch ran ahead of the clock, so both logs issued the same one.
+A clock that a snapshot had restored did the same for new files.
 
-**Fix.** An old copy of a log always continues in a new term. In log version 6, a file's first grant in a term raises an epoch that is ahead of the clock by a random step
-of 32,768 to 65,535. A lost log that stayed in its term took steps of one. One that changed its leader too comes within one of the same epoch in about 1 of 10,000 cases.
+**First attempt.** Log version 6 added a random step only to an epoch that was ahead of the clock. That missed a copy from before the frequent appends, and every new file.
 
-**Cost.** One field in an edit, and up to a million file ids in the leader's memory. A step at every grant would use up the 32 bits of an epoch. These last for
-about 45,000 terms in which the file is ahead of the clock, and then the step is one again.
+**Fix.** An old copy of a log always continues in a new term. In log version 7 each leader draws one random number for its term, and the clock plays no part. A new file's epoch is one
+of 2^30 values. Any other file's first grant in the term takes a step of 1/1024 to 2/1024 of its remaining epochs, at first 3 million or more. The edit names the file that needs no step, so
+a rename cannot move that exemption to another file.
 
-**Open: appends that began after the copy.** An independent, model-run test of this fix copied the directory while the file's epoch was behind the clock. 250 quick appends then took the lost log
-ahead of the clock. The new grant took no step, fell within their epochs, and `cat` returned a lost chunk. A new file with a reissued id takes no step either. A step at every first grant of a term
-would narrow this, but gives up the certainty of the clock for slow appends. It was not tried. `keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy` is expected to fail.
+**Cost.** Two fields in an edit. The rule is one of chance, also where a correct clock gave certainty. Two terms give new files the same epoch in 3 of 10^9 cases. If both logs step the
+same file, they collide in about 1 of 10^6 cases, times the number of appends by which the logs differ at a chunk index. The number of files does not raise those chances. The step shrinks
+to 32,768 after about 3,000 terms with an append to one file. Until all metadata servers are upgraded, epochs follow the clock without a step.
 
-**Open: a clock that is set back.** If a snapshot of the machines also restores the clock, a new file can get a lost file's id in the same second, and so its epoch. A random
-offset at each creation would make that rare, but would replace the certainty that a correct clock gives by the same small chance, for every start from old directories. The complete fix logs
-each sealed chunk's pipeline id and stores it with the replica. That changes three formats, and triples the four bytes that an image has per chunk. It was not built.
+**Rejected.** No allocation until every registered chunk server has been heard would stop all writes after a restart with one rack down, and would miss servers that only the lost log knew.
+A logged pipeline id per sealed chunk changes three formats, and triples the four bytes that an image has per chunk.
 
-**Tests.** `ReissuedIdTest.keepsLostAppendApartIfEpochIsAheadOfTheClock` and `onlyFirstGrantOfTermTakesAStep`. `keepsLostFileApartIfClockIsSetBackToItsSecond` is expected to fail.
+**Tests.** `ReissuedIdTest.keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy` and `keepsLostFileApartIfClockIsSetBackToItsSecond` failed before. A lost epoch is now as often the higher one,
+which `keepsBothFilesOnSharedHoldersInEitherOrderOfEpochs` covers. `LogFormatTest.appendTakesStepFromVersion7UnlessItNamesItsFile` and `IdAllocatorTest` have the arithmetic.

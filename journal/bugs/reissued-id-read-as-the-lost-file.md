@@ -10,7 +10,7 @@ are kept as unknown ones. So is an unsealed one of another lease than its chunk,
 
 **Cost.** By calculation, about 10 bytes per file in an image, and 32 bytes of heap after its load, because files no longer share one array of versions.
 
-**Limit.** The epochs can still be equal [after frequent appends](epoch-ahead-of-the-clock.md), if the wall clock was set back to the second of the lost grant, or while the log has an earlier version. A lost replica
+**Limit.** The clock was not enough, so log version 7 has [random epochs](epoch-ahead-of-the-clock.md). The epochs can still be equal while the log has an earlier version. A lost replica
 at an index where the new file has an empty chunk is deleted; the operator has accepted its loss.
 
 **Test.** `ReissuedIdTest.keepsReplicasOfLostFileApartFromThoseOfNewFile`. Without the first part of the fix both cases fail, and without the second the one with an open lost file.

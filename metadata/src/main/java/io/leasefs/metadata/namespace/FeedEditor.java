@@ -96,7 +96,7 @@ final class FeedEditor implements StateListener {
     /** Creates any file, and adds it to the feed that the request may name. */
     LeaseGrant createFile(long sessionId, CreateFile request) throws LeaseFsException {
         if (!request.hasFeedOwner()) {
-            return fileEditor.createFile(sessionId, request, timeMillis);
+            return fileEditor.createFile(sessionId, request, timeMillis, currentEdit);
         }
         FeedOwner owner = request.getFeedOwner();
         String name = FilePath.parse(owner.getName()).toString();
@@ -104,7 +104,7 @@ final class FeedEditor implements StateListener {
         if (owner.getRecorderId() == NO_RECORDER_ID || getFeed(name).getRecorderId() != owner.getRecorderId()) {
             throw createFeedLost(name);
         }
-        LeaseGrant grant = fileEditor.createFile(sessionId, request, timeMillis);
+        LeaseGrant grant = fileEditor.createFile(sessionId, request, timeMillis, currentEdit);
         feeds.putFeed(getFeed(name).toBuilder()
                 .addOpenFileIds(grant.getLease().getFileId())
                 .build());

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.FormatMethod;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.FilePath;
@@ -57,7 +58,7 @@ public final class FileEditor {
         return file;
     }
 
-    LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis) throws LeaseFsException {
+    LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis, Edit edit) throws LeaseFsException {
         if (namespace.getLogFormatVersion() >= LogFormat.VERSION_6
                 && request.getResumable()
                 && !request.getPublishOnClose()
@@ -77,7 +78,9 @@ public final class FileEditor {
                 "",
                 timeMillis,
                 namespace.getExpiryClockMillis(),
-                getGrantEpoch(0, timeMillis, 0),
+                edit.getTermNonce() == 0
+                        ? getClockEpoch(0, timeMillis, 0)
+                        : idAllocator.getCreationEpoch(edit.getTermNonce()),
                 0,
                 0,
                 SealedExtents.EMPTY,
@@ -93,7 +96,7 @@ public final class FileEditor {
         return createGrant(file);
     }
 
-    LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis, int epochStep) throws LeaseFsException {
+    LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis, Edit edit) throws LeaseFsException {
         FileInode file = namespace.resolveFile(path);
         if (namespace.getLogFormatVersion() >= LogFormat.VERSION_5) {
             // A caller that gets LEASE_HELD may fence the writer, which is in vain under a hold.
@@ -103,18 +106,27 @@ public final class FileEditor {
             throw LeaseFsException.create(
                     LEASE_HELD, "%s is %s", path, file.isRecovering() ? "in lease recovery" : "open for writing");
         }
-        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null), timeMillis, epochStep);
+        return grantLease(file.withUpload(null), new Lease(sessionId, ImmutableList.of(), null), timeMillis, edit);
     }
 
-    LeaseGrant grantLease(FileInode closedFile, Lease lease, long timeMillis, int epochStep) throws LeaseFsException {
+    LeaseGrant grantLease(FileInode closedFile, Lease lease, long timeMillis, Edit edit) throws LeaseFsException {
         namespace.getHolds().checkNotHeld(closedFile);
-        FileInode file = closedFile.withLease(
-                getGrantEpoch(closedFile.epoch(), timeMillis, epochStep), closedFile.chunkCount(), lease);
+        FileInode file =
+                closedFile.withLease(getGrantEpoch(closedFile, timeMillis, edit), closedFile.chunkCount(), lease);
         namespace.putFile(file);
         return createGrant(file);
     }
 
-    private long getGrantEpoch(long previousEpoch, long timeMillis, int epochStep) {
+    private long getGrantEpoch(FileInode file, long timeMillis, Edit edit) {
+        if (edit.getTermNonce() == 0) {
+            return getClockEpoch(file.epoch(), timeMillis, edit.getEpochStep());
+        }
+        return file.id() == edit.getSteppedFileId()
+                ? idAllocator.getEpochAfter(file.epoch())
+                : idAllocator.getSteppedEpoch(file.epoch(), edit.getTermNonce());
+    }
+
+    private long getClockEpoch(long previousEpoch, long timeMillis, int epochStep) {
         return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
                 ? idAllocator.getEpochAfter(previousEpoch, timeMillis, epochStep)
                 : idAllocator.getEpochAfter(previousEpoch);

@@ -16,6 +16,9 @@ public final class IdAllocator {
     /** Leaves room for 2^28 further epochs of a file within its generation. */
     private static final long MAX_EPOCH_SECONDS = 0xF000_0000L;
 
+    /** A step takes one to two of this many parts of the epochs that a file has left below {@link #MAX_EPOCH_SECONDS}. */
+    private static final int STEP_DIVISOR = 1024;
+
     private int generation;
     private long nextInodeId;
     private long nextSessionId;
@@ -112,10 +115,22 @@ public final class IdAllocator {
         return Math.max(epoch + 1, (long) generation << ChunkVersions.GENERATION_SHIFT);
     }
 
+    /** Returns the epoch of a new file, which is one of 2^30 and never the first of the generation. */
+    long getCreationEpoch(int termNonce) {
+        return ((long) generation << ChunkVersions.GENERATION_SHIFT) + 1 + (termNonce >>> 2);
+    }
+
+    /** Returns the epoch of a file's first grant in a term. The step shrinks with the remaining epochs, so they never run out. */
+    long getSteppedEpoch(long epoch, int termNonce) {
+        long nextEpoch = getEpochAfter(epoch);
+        long limit = ((long) generation << ChunkVersions.GENERATION_SHIFT) + MAX_EPOCH_SECONDS;
+        long minStep = Math.max(0, limit - nextEpoch) / STEP_DIVISOR;
+        return nextEpoch + minStep + ((minStep * Integer.toUnsignedLong(termNonce)) >>> Integer.SIZE);
+    }
+
     /**
-     * Returns an epoch that is at least {@code timeMillis} in seconds. Until a loss of edits is detected, the log can issue
-     * the lost file ids and chunk indexes again in the same generation. The time then keeps their versions apart,
-     * or {@code epochStep} if {@code epoch} has reached the time.
+     * The rule for a grant without a term nonce, as in log versions 5 and 6. Returns an epoch that is at least
+     * {@code timeMillis} in seconds, or higher by {@code epochStep} if {@code epoch} has reached that time.
      */
     long getEpochAfter(long epoch, long timeMillis, int epochStep) {
         long seconds = Math.clamp(timeMillis / 1000, 0, MAX_EPOCH_SECONDS);

@@ -21,8 +21,11 @@ public final class LogFormat {
     /** Development builds of 0.3.0. Its stored messages have only field numbers below 600. */
     public static final int VERSION_5 = 5;
 
+    /** Development builds of 0.3.0. Its stored messages have only field numbers below 700. */
     public static final int VERSION_6 = 6;
-    public static final int CURRENT_VERSION = VERSION_6;
+
+    public static final int VERSION_7 = 7;
+    public static final int CURRENT_VERSION = VERSION_7;
 
     private LogFormat() {}
 
@@ -37,6 +40,7 @@ public final class LogFormat {
             case VERSION_3 -> (Edit) removeFields(edit, 100);
             case VERSION_4 -> (Edit) removeFields(edit, 500);
             case VERSION_5 -> (Edit) removeFields(edit, 600);
+            case VERSION_6 -> (Edit) removeFields(edit, 700);
             default -> edit;
         };
     }

@@ -361,7 +361,7 @@ public final class MetadataState {
         String publicationPath = findPublicationPath(edit.getClientEdit());
         MetadataResponse response;
         try {
-            response = applyClientEdit(edit.getClientEdit(), timeMillis, edit.getEpochStep());
+            response = applyClientEdit(edit, timeMillis);
         } catch (LeaseFsException error) {
             response = createResponse(error);
         }
@@ -384,8 +384,8 @@ public final class MetadataState {
                 : lease.publication().getPath();
     }
 
-    private MetadataResponse applyClientEdit(EditRequest request, long timeMillis, int epochStep)
-            throws LeaseFsException {
+    private MetadataResponse applyClientEdit(Edit edit, long timeMillis) throws LeaseFsException {
+        EditRequest request = edit.getClientEdit();
         long sessionId = request.getSessionId();
         if (getLogFormatVersion() >= LogFormat.VERSION_4
                 && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
@@ -399,7 +399,7 @@ public final class MetadataState {
             case APPEND_PATH -> {
                 return createResponse(EditResult.newBuilder()
                         .setLease(fileEditor.appendFile(
-                                sessionId, FilePath.parse(request.getAppendPath()), timeMillis, epochStep)));
+                                sessionId, FilePath.parse(request.getAppendPath()), timeMillis, edit)));
             }
             case RECOVER_PATH -> {
                 return createResponse(EditResult.newBuilder()
@@ -415,8 +415,7 @@ public final class MetadataState {
             }
             case RESUME_UPLOAD -> {
                 return createResponse(EditResult.newBuilder()
-                        .setLease(uploadEditor.resumeUpload(
-                                sessionId, request.getResumeUpload(), timeMillis, epochStep)));
+                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload(), timeMillis, edit)));
             }
             case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
             case MAKE_DIRECTORY ->

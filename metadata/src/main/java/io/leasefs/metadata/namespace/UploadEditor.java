@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.UploadRecord;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -69,8 +70,7 @@ final class UploadEditor {
         return status.build();
     }
 
-    LeaseGrant resumeUpload(long sessionId, ResumeUpload request, long timeMillis, int epochStep)
-            throws LeaseFsException {
+    LeaseGrant resumeUpload(long sessionId, ResumeUpload request, long timeMillis, Edit edit) throws LeaseFsException {
         FileInode file = getOwnUpload(sessionId, request.getUpload());
         String path = request.getUpload().getPath();
         if (getState(file) != State.SUSPENDED || file.flushPoint() != request.getOffset()) {
@@ -93,8 +93,7 @@ final class UploadEditor {
                     .setKeepIncomplete(true)
                     .build();
         }
-        return fileEditor.grantLease(
-                file, new Lease(sessionId, ImmutableList.of(), publication), timeMillis, epochStep);
+        return fileEditor.grantLease(file, new Lease(sessionId, ImmutableList.of(), publication), timeMillis, edit);
     }
 
     void declareLength(long sessionId, DeclareUploadLength request) throws LeaseFsException {

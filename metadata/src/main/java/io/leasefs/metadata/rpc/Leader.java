@@ -38,7 +38,6 @@ public final class Leader implements LeaderContext {
     private final ReadBatcher readBatcher;
     private final LeaseClock leaseClock;
     private final SessionMonitor sessionMonitor;
-    private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
@@ -59,7 +58,7 @@ public final class Leader implements LeaderContext {
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
-        epochSteps = new EpochSteps(state, loop.getRandom());
+        var epochSteps = new EpochSteps(state, editBatcher, loop.getRandom());
         // An eviction frees no space while replicas cannot be deleted, so each round would see the same shortage.
         lifecycle = new LifecycleManager(
                 this,
@@ -125,7 +124,6 @@ public final class Leader implements LeaderContext {
     public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
         // A session must get its deadline here: its proposal may have been reported as failed and still commit.
         for (MetadataResponse response : responses) {
-            epochSteps.recordResponse(response);
             if (response.hasSession()) {
                 sessionMonitor.renewSession(response.getSession().getSessionId());
             }

@@ -199,11 +199,8 @@ final class RequestHandler {
             return;
         }
         sessionMonitor.recordRequest(request.getSessionId());
-        editBatcher.proposeEdit(
-                Edit.newBuilder()
-                        .setClientEdit(request)
-                        .setEpochStep(epochSteps.chooseStep(request))
-                        .build(),
+        epochSteps.proposeClientEdit(
+                request,
                 response -> answerAfterFences(
                         response,
                         request.hasClose()

@@ -2,6 +2,8 @@ package io.leasefs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.wire.IdCounters;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,5 +21,16 @@ class IdAllocatorTest {
     void distinguishesLeasesOfOneGeneration(long version, long otherVersion, boolean isExpected) {
         assertThat(IdAllocator.areOfDifferentLeases(version, otherVersion)).isEqualTo(isExpected);
         assertThat(IdAllocator.areOfDifferentLeases(otherVersion, version)).isEqualTo(isExpected);
+    }
+
+    @Test
+    void stepsStayLargeForThousandsOfTermsAndWithinTheGeneration() {
+        var allocator = new IdAllocator(IdCounters.newBuilder().setGeneration(3).build());
+        long epoch = allocator.getCreationEpoch(-1);
+        for (int termCount = 0; termCount < 100_000; termCount++) {
+            assertThat(allocator.getSteppedEpoch(epoch, 1) - epoch).isGreaterThan(termCount < 2000 ? 1 << 15 : 0);
+            epoch = allocator.getSteppedEpoch(epoch, -1);
+        }
+        assertThat(IdAllocator.getEpochGeneration(epoch + (1 << 27))).isEqualTo(3);
     }
 }

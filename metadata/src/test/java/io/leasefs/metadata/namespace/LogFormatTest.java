@@ -13,6 +13,7 @@ import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SetHold;
 import io.leasefs.protocol.wire.SetRetention;
@@ -44,6 +45,9 @@ class LogFormatTest {
 
         state.applyEntry(4, createEntry(LogFormat.VERSION_6));
         assertThat(reloadState(state, 7).getLogFormatVersion()).isEqualTo(6);
+
+        state.applyEntry(5, createEntry(LogFormat.VERSION_7));
+        assertThat(reloadState(state, 8).getLogFormatVersion()).isEqualTo(7);
     }
 
     @Test
@@ -101,6 +105,22 @@ class LogFormatTest {
 
         assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
                 .isEqualTo(7);
+    }
+
+    /** The edit names another stepped file if a rename has overtaken it. */
+    @ParameterizedTest
+    @CsvSource({"6, false, false", "7, true, false", "7, false, true"})
+    void appendTakesStepFromVersion7UnlessItNamesItsFile(int version, boolean namesFile, boolean isStepExpected)
+            throws IOException {
+        var driver = new StateDriver(version);
+        FileLease lease = driver.createFile("/file", 0);
+        driver.closeFile(lease, 0);
+
+        driver.applyEdit(driver.createEdit(EditRequest.newBuilder().setAppendPath("/file"))
+                .setTermNonce(1)
+                .setSteppedFileId(lease.getFileId() + (namesFile ? 0 : 1)));
+
+        assertThat(driver.getFile("/file").epoch() > lease.getEpoch() + 1).isEqualTo(isStepExpected);
     }
 
     private static StateDriver createStateWithDecommission(int version) throws IOException {

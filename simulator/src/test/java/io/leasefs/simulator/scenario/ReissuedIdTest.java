@@ -12,7 +12,6 @@ import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -141,6 +140,44 @@ class ReissuedIdTest {
                 .isEqualTo(expectedBytes);
     }
 
+    /** A restarted chunk server prefers the higher version among its replicas of one chunk. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void keepsBothFilesOnSharedHoldersInEitherOrderOfEpochs(boolean isLostEpochHigher, boolean isLostFileClosed)
+            throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), isLostFileClosed);
+        long lostEpoch = cluster.getFile(PATH).epoch();
+        lostHolders.forEach(SimulatedNode::crashProcess);
+        SimulatedClient.BlockingWriter writer;
+        do {
+            cluster.getClients().forEach(SimulatedNode::crashProcess);
+            cluster.restoreBackup(oldImage);
+            writer = cluster.createClient().createFile(PATH);
+        } while ((lostEpoch > cluster.getFile(PATH).epoch()) != isLostEpochHigher);
+        newHolders.forEach(SimulatedNode::startProcess);
+        byte[] expectedBytes = writeBytes(writer, true);
+        startLostHoldersAndAcceptLoss();
+        for (SimulatedChunkServer server : newHolders) {
+            server.crashProcess();
+            cluster.runFor(ScenarioFixture.SETTINGS.deadServerTimeout().plusMinutes(1));
+        }
+
+        lostHolders.forEach(SimulatedNode::crashProcess);
+        lostHolders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.createClient().readFile(PATH)).isEqualTo(expectedBytes);
+        var status =
+                cluster.waitForResult(cluster.createClient().getAsyncClient().getClusterStatus());
+        assertThat(status.getStorage().getMissingChunkCount()).isZero();
+        assertThat(status.getStorage().getUnderReplicatedChunkCount()).isZero();
+        for (SimulatedChunkServer server : lostHolders) {
+            assertThat(ScenarioFixture.findStoredBytes(server, expectedBytes)).isPresent();
+            assertThat(ScenarioFixture.findStoredBytes(server, lostBytes)).isPresent();
+        }
+    }
+
     @Test
     void keepsCorruptReplicasOfLostFile() throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
@@ -185,7 +222,6 @@ class ReissuedIdTest {
     }
 
     @Test
-    @ExpectedFailure("an old log whose epoch is behind the clock takes no step, although the lost log ran ahead")
     void keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy() throws IOException {
         SimulatedClient client = cluster.createClient();
         client.createFile(PATH).closeFile();
@@ -218,21 +254,21 @@ class ReissuedIdTest {
     }
 
     @Test
-    @ExpectedFailure("a clock that is set back to the second of a lost grant issues that grant's epoch again")
     void keepsLostFileApartIfClockIsSetBackToItsSecond() throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         writeBytes(cluster.createClient().createFile(PATH), true);
         long lostEpoch = cluster.getFile(PATH).epoch();
+        long lostTimeMillis = cluster.getFile(PATH).modificationTimeMillis();
         startFromImage(oldImage, 0);
         SimulatedClient client = cluster.createClient();
         client.createFile("/clock").closeFile();
-        Duration shift =
-                Duration.ofMillis(lostEpoch * 1000 - cluster.getFile("/clock").modificationTimeMillis());
+        Duration shift = Duration.ofMillis(
+                lostTimeMillis / 1000 * 1000 - cluster.getFile("/clock").modificationTimeMillis());
         cluster.getMetadataServers().forEach(server -> server.getHost().shiftWallClock(shift));
 
         writeBytes(client.createFile(PATH), true);
 
-        assertThat(cluster.getFile(PATH).epoch()).isNotEqualTo(lostEpoch);
+        assertThat(Math.abs(cluster.getFile(PATH).epoch() - lostEpoch)).isGreaterThan(1);
     }
 
     private ByteString stopNewHoldersAndTakeImage() throws IOException {
