@@ -6,7 +6,12 @@
 
 **Fix.** From log version 6 on, it takes that of its own storage id first.
 
-**Limit.** If a replacement registers under the old name first, that removes the old storage id and takes its decommission, as for a wiped disk. A later test showed
-that on real processes. It is open (`renamedServerStaysDecommissionedIfAReplacementTookItsName`, an expected failure): the state would have to keep removed storage ids.
+**Second case.** A later test of that kind started a replacement under the old name first. That removed the old storage id's record, so the old server was in service when it returned
+under another name. From log version 7 on, the state keeps such a storage id with its decommission until it registers again.
 
-**Test.** `LogFormatTest.renamedServerStaysDecommissionedFromVersion6`, whose case for version 5 shows the bug.
+The replacement itself is decommissioned too, as before, and `server_drained` says so. It cannot be told from the old server with wiped disks, which has the same name and a new storage
+id, and must stay decommissioned.
+
+**Cost.** About 20 bytes in the image per decommissioned server that was wiped or replaced.
+
+**Tests.** `LogFormatTest.renamedServerStaysDecommissionedFromVersion6` and `renamedServerStaysDecommissionedIfAReplacementTookItsName`, whose cases for the earlier versions show the bugs.

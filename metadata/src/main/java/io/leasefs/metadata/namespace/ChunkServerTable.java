@@ -22,6 +22,10 @@ public final class ChunkServerTable {
 
     private final Long2ObjectAVLTreeMap<ChunkServerRecord> serversByStorageId = new Long2ObjectAVLTreeMap<>();
     private final Map<String, ChunkServerRecord> serversByName = new HashMap<>();
+
+    /** The decommissioned servers that lost their registration because another storage id took their name. */
+    private final Long2ObjectAVLTreeMap<ChunkServerRecord> replacedServersByStorageId = new Long2ObjectAVLTreeMap<>();
+
     private final StateListener listener;
 
     /** The maintenance of those server records that have one, cached. Null if it must be looked up again. */
@@ -135,11 +139,24 @@ public final class ChunkServerTable {
         }
     }
 
-    /** @param keepsDecommissionAtRename whether a decommission follows the storage id as well as the name */
-    void registerServer(ChunkServerRecord server, boolean keepsDecommissionAtRename) {
-        ChunkServerRecord previous = keepsDecommissionAtRename ? findServer(server.getStorageId()) : null;
+    /** A decommission follows the storage id, and also the name, because a wiped server has a new storage id. */
+    void registerServer(ChunkServerRecord server, int logFormatVersion) {
+        ChunkServerRecord nameOwner = findServerByName(server.getName());
+        ChunkServerRecord previous = replacedServersByStorageId.remove(server.getStorageId());
+        if (previous == null && logFormatVersion >= LogFormat.VERSION_6) {
+            previous = findServer(server.getStorageId());
+        }
         if (previous == null || previous.getDecommissionId() == 0) {
-            previous = findServerByName(server.getName());
+            previous = nameOwner;
+        }
+        if (logFormatVersion >= LogFormat.VERSION_7
+                && nameOwner != null
+                && nameOwner.getStorageId() != server.getStorageId()
+                && nameOwner.getDecommissionId() != 0) {
+            putReplacedServer(ChunkServerRecord.newBuilder()
+                    .setStorageId(nameOwner.getStorageId())
+                    .setDecommissionId(nameOwner.getDecommissionId())
+                    .build());
         }
         ChunkServerRecord.Builder record =
                 server.toBuilder().setDecommissionId(previous == null ? 0 : previous.getDecommissionId());
@@ -147,6 +164,14 @@ public final class ChunkServerTable {
             record.setMaintenance(getMaintenance());
         }
         putServer(record.build());
+    }
+
+    Collection<ChunkServerRecord> getReplacedServers() {
+        return replacedServersByStorageId.values();
+    }
+
+    void putReplacedServer(ChunkServerRecord server) {
+        replacedServersByStorageId.put(server.getStorageId(), server);
     }
 
     void setDecommission(SetDecommission edit) throws LeaseFsException {

@@ -75,6 +75,7 @@ public final class MetadataState {
         retentionGuard = new RetentionGuard(namespace);
         chunkServers = new ChunkServerTable(broadcaster);
         header.getServersList().forEach(chunkServers::putServer);
+        header.getReplacedServersList().forEach(chunkServers::putReplacedServer);
         unregisteredServers = new UnregisteredServerTable(idAllocator, header.getUnregisteredServerChecksList());
         listeners.add(unregisteredServers);
         header.getTokensList().forEach(tokens::loadToken);
@@ -142,6 +143,7 @@ public final class MetadataState {
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
                 .addAllServers(chunkServers.getServers())
+                .addAllReplacedServers(chunkServers.getReplacedServers())
                 .addAllUnregisteredServerChecks(unregisteredServers.encodeChecks())
                 .addAllTokens(tokens.listTokens(""))
                 .addAllFeeds(feeds.getFeeds())
@@ -329,8 +331,7 @@ public final class MetadataState {
             case PURGE_TRASH_ENTRIES ->
                 trashEditor.purgeEntries(edit.getPurgeTrashEntries().getIdsList());
             case SET_TRASH_ENTRY_SIZE -> trashEditor.setEntrySize(edit.getSetTrashEntrySize());
-            case REGISTER_SERVER ->
-                chunkServers.registerServer(edit.getRegisterServer(), getLogFormatVersion() >= LogFormat.VERSION_6);
+            case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer(), getLogFormatVersion());
             case START_MAINTENANCE ->
                 chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion() >= LogFormat.VERSION_5);
             case END_MAINTENANCE_ID -> chunkServers.endMaintenance(edit.getEndMaintenanceId());

@@ -18,7 +18,6 @@ import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SetHold;
 import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.TokenRecord;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -91,20 +90,29 @@ class LogFormatTest {
                 .isEqualTo(expectedDecommissionId);
     }
 
-    @Test
-    @ExpectedFailure("a replacement that takes a decommissioned server's name takes its decommission too")
-    void renamedServerStaysDecommissionedIfAReplacementTookItsName() throws IOException {
-        StateDriver driver = createStateWithDecommission(LogFormat.CURRENT_VERSION);
+    @ParameterizedTest
+    @CsvSource({"6, 0", "7, 7"})
+    void renamedServerStaysDecommissionedIfAReplacementTookItsName(int version, long expectedDecommissionId)
+            throws IOException {
+        StateDriver driver = createStateWithDecommission(version);
 
         driver.applyEdit(Edit.newBuilder()
                 .setRegisterServer(
                         ChunkServerRecord.newBuilder().setStorageId(5).setName("chunk-1")));
         driver.applyEdit(Edit.newBuilder()
+                .setSetDecommission(SetDecommission.newBuilder().setName("chunk-1")));
+        driver.reloadState();
+        driver.applyEdit(Edit.newBuilder()
                 .setRegisterServer(
                         ChunkServerRecord.newBuilder().setStorageId(1).setName("old")));
 
         assertThat(driver.getState().getChunkServers().getServerByName("old").getDecommissionId())
-                .isEqualTo(7);
+                .isEqualTo(expectedDecommissionId);
+        assertThat(driver.getState()
+                        .getChunkServers()
+                        .getServerByName("chunk-1")
+                        .getDecommissionId())
+                .isZero();
     }
 
     /** The edit names another stepped file if a rename has overtaken it. */
