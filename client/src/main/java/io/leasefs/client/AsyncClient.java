@@ -482,6 +482,7 @@ public final class AsyncClient {
                         .findAny()
                         .map(token -> runAdminCommand(AdminRequest.newBuilder()
                                 .setRevokeTokenHash(token.getSecretHash())
+                                .setRevokedTokenName(Token.redactTokens(name))
                                 .build()))
                         .orElseGet(() -> CompletableFuture.failedFuture(LeaseFsException.create(
                                 ErrorCode.NOT_FOUND, "no token has the name \"%s\"", Token.redactTokens(name)))));

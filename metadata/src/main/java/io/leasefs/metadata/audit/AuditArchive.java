@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * oldest lines, so no token can push another below an equal share. Not thread-safe.
  */
 final class AuditArchive {
-    private static final String PREFIX = "archive-";
+    static final String PREFIX = "archive-";
     private static final Pattern TOKEN_FIELD = Pattern.compile("\"token\":\"([^\"]*)\"");
 
     private interface LineVisitor {

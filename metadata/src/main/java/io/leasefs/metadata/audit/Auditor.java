@@ -8,6 +8,7 @@ import io.leasefs.metadata.namespace.EditObserver;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable;
 import io.leasefs.metadata.wire.LogEntry;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
@@ -119,11 +120,17 @@ public final class Auditor {
         };
     }
 
+    /** Without a token of that hash, takes the caller's name unless the event would claim that a valid token was revoked. */
     private static AdminRequest nameRevokedToken(MetadataState state, AdminRequest command) {
         TokenTable.TokenEntry token = state.getTokens().findToken(command.getRevokeTokenHash());
+        String name = "";
+        if (token != null) {
+            name = token.record().getName();
+        } else if (state.getTokens().findTokenByName(command.getRevokedTokenName()) == null) {
+            name = Ascii.truncate(Token.redactTokens(command.getRevokedTokenName()), MAX_REFUSED_STRING_LENGTH, "...");
+        }
         return command.toBuilder()
-                .setRevokeTokenHash(
-                        token == null ? ByteString.EMPTY : token.record().getNameBytes())
+                .setRevokeTokenHash(ByteString.copyFromUtf8(name))
                 .build();
     }
 

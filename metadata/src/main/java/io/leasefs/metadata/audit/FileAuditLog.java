@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class FileAuditLog implements AuditLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(FileAuditLog.class);
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String CLIENT_SERIES_NAME = "client";
     private static final long WRITE_INTERVAL_MILLIS = 1000;
     private static final long MAX_FILE_BYTES = 32 << 20;
     private static final int MAX_FILE_COUNT = 32;
@@ -69,7 +70,7 @@ public final class FileAuditLog implements AuditLog, Closeable {
         adminFiles = new AuditFiles(directory, "admin", maxFileBytes, MAX_FILE_COUNT, Files::delete);
         clientFiles = new AuditFiles(
                 directory,
-                "client",
+                CLIENT_SERIES_NAME,
                 maxFileBytes,
                 MAX_FILE_COUNT,
                 new AuditArchive(directory, maxArchiveBytes)::archiveFile);
@@ -149,10 +150,14 @@ public final class FileAuditLog implements AuditLog, Closeable {
                     directory,
                     droppedCount);
         }
+        List<AuditEvent> unwrittenEvents = events;
         try {
             Files.createDirectories(directory);
             adminFiles.appendLines(formatEvents(Iterables.filter(events, AuditEvent::isAdministrative)));
-            clientFiles.appendLines(formatEvents(Iterables.filter(events, event -> !event.isAdministrative())));
+            unwrittenEvents =
+                    events.stream().filter(event -> !event.isAdministrative()).toList();
+            clientFiles.appendLines(formatEvents(unwrittenEvents));
+            unwrittenEvents = List.of();
             for (AuditEvent event : events.reversed()) {
                 if (event.position() != null) {
                     Files.write(positionFile, event.position().toByteArray());
@@ -165,8 +170,8 @@ public final class FileAuditLog implements AuditLog, Closeable {
                     directory,
                     error.toString());
             synchronized (this) {
-                queuedEvents.addAll(0, events);
-                events.forEach(this::chargeEvent);
+                queuedEvents.addAll(0, unwrittenEvents);
+                unwrittenEvents.forEach(this::chargeEvent);
                 scheduleWrite();
             }
         }
@@ -183,10 +188,16 @@ public final class FileAuditLog implements AuditLog, Closeable {
     }
 
     private AuditPart readLines(ReadAudit request) throws IOException {
-        for (Path file : AuditFiles.listFiles(directory, "")) {
+        List<Path> files = AuditFiles.listFiles(directory, "");
+        // The unread lines of a file that a rotation has removed are in the archive, whose name comes earlier.
+        boolean isArchived = request.getFileName().startsWith(CLIENT_SERIES_NAME)
+                && files.stream()
+                        .noneMatch(file -> file.getFileName().toString().equals(request.getFileName()));
+        String firstName = isArchived ? AuditArchive.PREFIX : request.getFileName();
+        for (Path file : files) {
             String name = file.getFileName().toString();
             long offset = name.equals(request.getFileName()) ? Math.max(0, request.getOffset()) : 0;
-            if (name.compareTo(request.getFileName()) < 0
+            if (name.compareTo(firstName) < 0
                     || offset >= Files.size(file)
                     || Files.getLastModifiedTime(file).toMillis() < request.getSinceMillis()) {
                 continue;

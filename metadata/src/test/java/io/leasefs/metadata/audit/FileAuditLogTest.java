@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.StateDriver;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.AuditPart;
 import io.leasefs.protocol.wire.Delete;
@@ -14,6 +17,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.protocol.wire.TokenRecord;
 import java.io.IOException;
@@ -25,6 +29,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileAuditLogTest {
     @TempDir
@@ -112,6 +118,45 @@ class FileAuditLogTest {
     }
 
     @Test
+    void returnsEventsThatARotationArchivesDuringARead() throws IOException {
+        try (var log = new FileAuditLog(directory, 1, 1 << 20)) {
+            log.recordEvent(createDeletion(0));
+            AuditPart firstPart = log.readPart(ReadAudit.getDefaultInstance()).join();
+            for (int index = 1; index < 40; index++) {
+                log.recordEvent(createDeletion(index));
+                readLines(log);
+            }
+
+            assertThat(readLines(log, firstPart.getContinuation()))
+                    .containsAll(readLines(log).subList(1, 40));
+        }
+    }
+
+    @Test
+    void writesAdministrativeEventOnceWhileArchivingFails() throws IOException {
+        try (var log = new FileAuditLog(directory, 1, 1 << 20)) {
+            for (int index = 0; index < 32; index++) {
+                log.recordEvent(createDeletion(index));
+                readLines(log);
+            }
+            Path obstacle = Files.createDirectories(directory.resolve("archive.tmp/child"));
+            log.recordEvent(createDeletion(32));
+            log.recordEvent(new AuditEvent(
+                    0,
+                    null,
+                    0,
+                    "root",
+                    AdminRequest.newBuilder().setRemoveServerName("chunk-1").build(),
+                    null));
+            log.readPart(ReadAudit.getDefaultInstance()).join();
+
+            Files.delete(obstacle);
+
+            assertThat(readLines(log)).hasSize(34).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void returnsTheEventOfTheLargestToken() throws IOException {
         TokenRecord.Builder token = TokenRecord.newBuilder()
                 .setName("large")
@@ -156,6 +201,33 @@ class FileAuditLogTest {
         }
     }
 
+    /** The first attempt has removed the token, and its leader may have crashed before it wrote the event. */
+    @ParameterizedTest
+    @CsvSource({"false, camera", "true, ''"})
+    void namesTokenOfRepeatedRevocationUnlessThatNameIsValid(boolean isNameValid, String expectedName)
+            throws IOException {
+        var driver = new StateDriver();
+        if (isNameValid) {
+            driver.applyEdit(Edit.newBuilder()
+                    .setCreateToken(TokenRecord.newBuilder()
+                            .setName("camera")
+                            .setSecretHash(ByteString.copyFrom(new byte[Token.HASH_BYTES]))
+                            .setCanRead(true)
+                            .addPathPrefixes("/")));
+        }
+        AdminRequest command = AdminRequest.newBuilder()
+                .setRevokeTokenHash(ByteString.copyFromUtf8("unknown"))
+                .setRevokedTokenName("camera")
+                .build();
+        try (var log = new FileAuditLog(directory)) {
+            new Auditor(log, () -> 0)
+                    .observeCommand(driver.getState(), "root", command)
+                    .accept(MetadataResponse.getDefaultInstance());
+
+            assertThat(readLines(log)).singleElement().asString().contains("\"arguments\":\"" + expectedName + "\"");
+        }
+    }
+
     private static AuditEvent createDeletion(int index) {
         EditRequest request = EditRequest.newBuilder()
                 .setDelete(Delete.newBuilder().setPath("/file-" + index).setPermanent(true))
@@ -165,8 +237,12 @@ class FileAuditLogTest {
 
     @CanIgnoreReturnValue
     private static List<String> readLines(AuditLog log) {
+        return readLines(log, ReadAudit.getDefaultInstance());
+    }
+
+    private static List<String> readLines(AuditLog log, ReadAudit start) {
         var lines = new ArrayList<String>();
-        for (AuditPart part = log.readPart(ReadAudit.getDefaultInstance()).join();
+        for (AuditPart part = log.readPart(start).join();
                 part.hasContinuation();
                 part = log.readPart(part.getContinuation()).join()) {
             part.getLines().toStringUtf8().lines().forEach(lines::add);
