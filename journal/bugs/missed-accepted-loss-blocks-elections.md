@@ -11,7 +11,10 @@ generation continues the marked log, and counts its answer. A term would not do:
 
 **Cost.** Two wire fields, and 8 bytes in the marker, which earlier releases do not read.
 
-**Limit.** The wait remains if the member stopped before the loss was logged, or the others stopped before their images were written. Either takes about a second.
-The rule trusts the generation as all ids do: a lost generation that no connected chunk server has seen is issued again.
+**Two windows, found by reading.** The wait remained if the others stopped before their images were written, or if the member stopped before the loss was logged, so that its marker had no
+generation. Now a member keeps its marker until its image has the leader's generation, which costs one more wire field. The leader announces the generation as soon as it has confirmed the loss.
 
-**Tests.** `RolledBackMemberTest.electsAfterRestartWithMemberThatMissedTheAcceptedLoss`, and `ignoresMemberWhoseLossIsNotTheAcceptedOne` for the other side.
+**Limit.** The rule trusts the generation as all ids do: a lost generation that no connected chunk server has seen is issued again.
+
+**Tests.** `RolledBackMemberTest.electsAfterRestartWithMemberThatMissedTheAcceptedLoss`, and `ignoresMemberWhoseLossIsNotTheAcceptedOne` for the other side. For the windows,
+`electsIfTheOthersRestartBeforeTheirImagesHoldTheAcceptedLoss` and `ReissuedIdTest.announcesGenerationAfterLossBeforeItIsLogged`.

@@ -11,4 +11,7 @@ all its queries. That is worse than the leak, so the change was undone.
 **Why it stays.** On the wire, a valid follower of 0.2.0 and a revoked client send the same query. A flag for new clients would not bind an adversary. The check can return in
 the first release that need not serve followers of 0.2.0 during its upgrade; those of 0.3.0 already query with their latest grant.
 
+**Considered.** Expiring only the grants from before the last revocation would freeze those followers at the revocation of any token. Binding each grant to its token would spare them, but every chunk
+server would then need the set of valid tokens, up to date across restarts. That new protocol was not built.
+
 **Test.** `GrantTest.refusesQueryWithExpiredGrant` is expected to fail.

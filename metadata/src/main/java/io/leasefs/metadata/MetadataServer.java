@@ -173,7 +173,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     @Override
     public int getGenerationAfterLoss() {
-        return state.getMaintenance().getGenerationAfterLoss();
+        return leader == null ? 0 : getStorage().getLeader().getAdminCommands().getGenerationAfterLoss();
     }
 
     @Override

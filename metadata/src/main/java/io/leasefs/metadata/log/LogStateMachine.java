@@ -31,7 +31,7 @@ public interface LogStateMachine {
         return LogState.LOG_STATE_UNKNOWN;
     }
 
-    /** Returns the generation to which accepting a logged loss raises the applied state, or 0. */
+    /** Returns the generation that this leader reaches by accepting a confirmed loss, or 0. */
     default int getGenerationAfterLoss() {
         return 0;
     }

@@ -190,6 +190,13 @@ public final class AdminCommands {
         }
     }
 
+    /** Returns the generation that accepting a confirmed loss would reach now, or 0. A restored state has none. */
+    public int getGenerationAfterLoss() {
+        return lossGuard.isLossConfirmed() && !scope.state().getMaintenance().getNeedsGeneration()
+                ? lossGuard.getNextGeneration()
+                : 0;
+    }
+
     private void acceptMetadataLoss(Consumer<MetadataResponse> callback) throws LeaseFsException {
         if (lossGuard.findRefusal() == null) {
             throw LeaseFsException.create(

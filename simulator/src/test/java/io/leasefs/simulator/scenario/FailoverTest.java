@@ -26,6 +26,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -54,6 +55,20 @@ class FailoverTest extends ScenarioFixture {
         cluster.runFor(SETTINGS.leaseTimeout().multipliedBy(2));
 
         assertThat(recording.getFile().lease()).isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure("a writer that has no chunk and does not reach the new leader cannot be told from a crashed one")
+    void keepsLeaseOfWriterWithoutChunkThatReconnectsSlowly() throws IOException {
+        SimulatedNode writerClient = createRecording(PATH).getClient();
+        for (SimulatedMetadataServer follower : listFollowers()) {
+            network.holdMessages(matchSource(writerClient).and(matchDestination(follower)));
+        }
+
+        cluster.crashLeader();
+        cluster.runFor(SETTINGS.leaseTimeout().multipliedBy(2));
+
+        assertThat(cluster.getFile(PATH).lease()).isNotNull();
     }
 
     @Test

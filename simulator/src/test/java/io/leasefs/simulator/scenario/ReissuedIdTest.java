@@ -9,9 +9,12 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.image.ImageWriter;
+import io.leasefs.metadata.log.LogStateMachine;
+import io.leasefs.metadata.wire.LogState;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -269,6 +272,38 @@ class ReissuedIdTest {
         writeBytes(client.createFile(PATH), true);
 
         assertThat(Math.abs(cluster.getFile(PATH).epoch() - lostEpoch)).isGreaterThan(1);
+    }
+
+    /** A member that stores the finding without a generation is ignored by those that have accepted the loss. */
+    @Test
+    void announcesGenerationAfterLossBeforeItIsLogged() throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        writeBytes(cluster.createClient().createFile(PATH), true);
+        startFromImage(oldImage, 0);
+        LogStateMachine leader = cluster.waitForLeader().getStateMachine();
+
+        lostHolders.forEach(SimulatedNode::startProcess);
+        cluster.waitUntil(() -> leader.getLogState() == LogState.LOST_ENTRIES, Duration.ofSeconds(10));
+
+        assertThat(cluster.getCommittedState().getMaintenance().getGenerationAfterLoss())
+                .isZero();
+        assertThat(leader.getGenerationAfterLoss()).isOne();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a lost edit that changed no replica shows only once a chunk server has stored a later log position")
+    void detectsLostRenameOfTheLastSeconds() throws IOException {
+        writeBytes(cluster.createClient().createFile(PATH), true);
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        SimulatedClient client = cluster.createClient();
+        cluster.waitForResult(client.getAsyncClient().renamePath(PATH, "/renamed", false));
+        startFromImage(oldImage, 0);
+
+        lostHolders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.waitForLeader().getStateMachine().getLogState()).isEqualTo(LogState.LOST_ENTRIES);
     }
 
     private ByteString stopNewHoldersAndTakeImage() throws IOException {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.leasefs.metadata.MetadataServer;
 import io.leasefs.metadata.audit.AuditLog;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.testkit.SimulatedCredentials;
@@ -41,6 +42,11 @@ public final class SimulatedMetadataServer extends SimulatedNode {
     public MetadataState getState() {
         checkState(isAlive(), "%s is down", this);
         return requireNonNull(server).getState();
+    }
+
+    /** Returns what the live process shows to its log. */
+    public LogStateMachine getStateMachine() {
+        return requireNonNull(server);
     }
 
     @Override

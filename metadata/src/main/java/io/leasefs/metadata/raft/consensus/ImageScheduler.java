@@ -94,6 +94,10 @@ final class ImageScheduler implements AutoCloseable {
         requestedImageIndex = index;
     }
 
+    synchronized boolean isRequestedImageStored() {
+        return imageIndex >= requestedImageIndex;
+    }
+
     /** Starts an image if one is due. It may wait for JRaft's locks. */
     void startImageIfDue(Node node) {
         boolean needsNewIndex;

@@ -141,7 +141,7 @@ final class MemberService implements AutoCloseable {
     private static @Nullable Message dispatchRequest(RaftMember member, Message request, RpcRequestClosure reply) {
         if (request instanceof ProbeRequest probe) {
             if (member.getGate().isOpen()) {
-                member.recordLogState(probe.getLogState(), probe.getGenerationAfterLoss());
+                member.recordLogState(probe);
             }
             if (probe.getYieldedTerm() != 0) {
                 member.onLeaderYielded(probe.getYieldedTerm());

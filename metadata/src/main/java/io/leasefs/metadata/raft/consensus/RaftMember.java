@@ -18,6 +18,7 @@ import io.leasefs.metadata.raft.storage.DiskReserve;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.LogState;
+import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.wire.Membership;
@@ -110,7 +111,7 @@ final class RaftMember implements AutoCloseable {
         commitIndex = node::getCommitIndex;
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         slowLinkDetector = new SlowLinkDetector(context.address(), transport);
-        serviceMonitor = new ServiceMonitor(context.loop(), stateMachine, transport, state);
+        serviceMonitor = new ServiceMonitor(context.loop(), stateMachine, transport, state, this::recordLogState);
         leadershipMonitor = new LeadershipMonitor(
                 context, node, state, bridge, admissionControl, administrator, slowLinkDetector, serviceMonitor);
         membership = readLoggedMembership();
@@ -192,8 +193,16 @@ final class RaftMember implements AutoCloseable {
         return term;
     }
 
-    void recordLogState(LogState logState, int generationAfterLoss) {
-        state.recordLogState(logState, generationAfterLoss);
+    /**
+     * Keeps the marker of an accepted loss until an image has the new generation. After a restart with neither, this member
+     * would ignore one that has missed the acceptance.
+     */
+    void recordLogState(ProbeRequest probe) {
+        if (probe.getLogState() != LogState.INTACT
+                || state.getGenerationAfterLoss() == 0
+                || bridge.isGenerationStored(probe.getGeneration())) {
+            state.recordLogState(probe.getLogState(), probe.getGenerationAfterLoss());
+        }
     }
 
     /**

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,8 @@ final class ServiceMonitor {
     private final LogStateMachine stateMachine;
     private final PeerTransport transport;
     private final StoredState state;
-    private volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
-    private volatile int generationAfterLoss;
+    private final Consumer<ProbeRequest> logStateListener;
+    private volatile ProbeRequest probeRequest = ProbeRequest.getDefaultInstance();
     private final Map<String, Follower> followersByAddress = new HashMap<>();
     private CompletableFuture<Contacts> sample = CompletableFuture.completedFuture(Contacts.getDefaultInstance());
     private int stalledCheckCount;
@@ -41,7 +42,14 @@ final class ServiceMonitor {
         CompletableFuture<ProbeResponse> probe = new CompletableFuture<>();
     }
 
-    ServiceMonitor(EventLoop loop, LogStateMachine stateMachine, PeerTransport transport, StoredState state) {
+    /** @param logStateListener gets the log state that the followers get, and may block */
+    ServiceMonitor(
+            EventLoop loop,
+            LogStateMachine stateMachine,
+            PeerTransport transport,
+            StoredState state,
+            Consumer<ProbeRequest> logStateListener) {
+        this.logStateListener = logStateListener;
         this.state = state;
         this.loop = loop;
         this.stateMachine = stateMachine;
@@ -70,12 +78,14 @@ final class ServiceMonitor {
     }
 
     private Contacts sampleStateMachine() {
-        LogState newState = stateMachine.getLogState();
-        int newGeneration = stateMachine.getGenerationAfterLoss();
-        if (newState != logState || newGeneration != generationAfterLoss) {
-            generationAfterLoss = newGeneration;
-            logState = newState;
-            Thread.startVirtualThread(() -> state.recordLogState(logState, generationAfterLoss));
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setLogState(stateMachine.getLogState())
+                .setGenerationAfterLoss(stateMachine.getGenerationAfterLoss())
+                .setGeneration(stateMachine.getGeneration())
+                .build();
+        if (!request.equals(probeRequest) || (request.getLogState() == LogState.INTACT && state.hasLostEntries())) {
+            probeRequest = request;
+            Thread.startVirtualThread(() -> logStateListener.accept(probeRequest));
         }
         return stateMachine.getContacts();
     }
@@ -94,12 +104,7 @@ final class ServiceMonitor {
             ProbeResponse response = follower.probe
                     .exceptionally(_ -> ProbeResponse.getDefaultInstance())
                     .getNow(ProbeResponse.getDefaultInstance());
-            follower.probe = transport.probePeer(
-                    address,
-                    ProbeRequest.newBuilder()
-                            .setLogState(logState)
-                            .setGenerationAfterLoss(generationAfterLoss)
-                            .build());
+            follower.probe = transport.probePeer(address, probeRequest);
             if (response.hasContacts()) {
                 follower.isolationDetector
                         .checkContacts(contacts, response.getContacts())

@@ -89,6 +89,12 @@ final class StateMachineBridge extends StateMachineAdapter {
         return generation;
     }
 
+    /** Returns whether a restart would begin in {@code minGeneration} or a later one. */
+    boolean isGenerationStored(int minGeneration) {
+        // The image is requested before the generation changes.
+        return generation >= minGeneration && imageScheduler.isRequestedImageStored();
+    }
+
     boolean isLeader() {
         return isLeader;
     }
@@ -124,9 +130,9 @@ final class StateMachineBridge extends StateMachineAdapter {
             index++;
         }
         if (stateMachine.getGeneration() != generation) {
-            generation = stateMachine.getGeneration();
             // After a restart, the other members' vote gates need the generation before any entry is applied.
             imageScheduler.requestImage(appliedIndex);
+            generation = stateMachine.getGeneration();
         }
     }
 

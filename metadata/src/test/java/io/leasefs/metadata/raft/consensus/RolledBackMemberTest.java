@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.metadata.wire.LogState;
+import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -340,6 +342,34 @@ class RolledBackMemberTest {
         }
     }
 
+    @Test
+    void electsIfTheOthersRestartBeforeTheirImagesHoldTheAcceptedLoss() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            List<TestMember> otherMembers = stopMemberThatKnowsOfTheLoss(group, 1);
+            otherMembers.forEach(member -> member.stateMachine.writesBadImages = true);
+            waitUntil(
+                    "the generation rises",
+                    () -> group.waitForLeader().proposeEntry(ListStateMachine.GENERATION_ENTRY) == null);
+            group.waitForLeader().fenceLostEntries();
+            otherMembers.forEach(member -> member.stateMachine.logState = LogState.INTACT);
+            var intactProbeCount = new AtomicInteger();
+            otherMembers.forEach(member -> member.onResponse = (peer, request) -> {
+                if (peer.isRunning()
+                        && request instanceof ProbeRequest probe
+                        && probe.getLogState() == LogState.INTACT) {
+                    intactProbeCount.incrementAndGet();
+                }
+            });
+            waitUntil("both members know that the log is intact", () -> intactProbeCount.get() >= 2);
+            otherMembers.forEach(TestMember::stop);
+
+            TestGroup.startMembers(group.members);
+
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
     /** The marked log needs a later generation, so the others' generation is among its lost entries. */
     @Test
     void ignoresMemberWhoseLossIsNotTheAcceptedOne() throws IOException {
@@ -352,16 +382,7 @@ class RolledBackMemberTest {
 
     private static void restartWithMemberThatMissedTheAcceptedLoss(TestGroup group, int generationAfterLoss)
             throws IOException {
-        group.commitEntries(3);
-        group.assertAcknowledgedEntriesEverywhere();
-        TestMember absentMember = group.getOtherMembers(group.waitForLeader()).getFirst();
-        group.members.forEach(member -> member.stateMachine.generationAfterLoss = generationAfterLoss);
-        group.members.forEach(member -> member.stateMachine.logState = LogState.LOST_ENTRIES);
-        waitUntil(
-                "the absent member knows of the loss",
-                () -> Files.exists(absentMember.directory.resolve("raft/lost-entries")));
-        absentMember.stop();
-        List<TestMember> otherMembers = group.getOtherMembers(absentMember);
+        List<TestMember> otherMembers = stopMemberThatKnowsOfTheLoss(group, generationAfterLoss);
         otherMembers.forEach(member -> member.stateMachine.logState = LogState.INTACT);
         acceptLoss(group);
         waitUntil(
@@ -374,6 +395,21 @@ class RolledBackMemberTest {
                         .allMatch(member -> member.findImage().isPresent()));
         otherMembers.forEach(TestMember::stop);
         TestGroup.startMembers(group.members);
+    }
+
+    /** Returns the other members. */
+    private static List<TestMember> stopMemberThatKnowsOfTheLoss(TestGroup group, int generationAfterLoss) {
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+        TestMember absentMember = group.getOtherMembers(group.waitForLeader()).getFirst();
+        group.members.forEach(member -> member.stateMachine.generationAfterLoss = generationAfterLoss);
+        group.members.forEach(member -> member.stateMachine.logState = LogState.LOST_ENTRIES);
+        waitUntil(
+                "all members know of the loss",
+                () -> group.members.stream()
+                        .allMatch(member -> Files.exists(member.directory.resolve("raft/lost-entries"))));
+        absentMember.stop();
+        return group.getOtherMembers(absentMember);
     }
 
     private static void acceptLoss(TestGroup group) {
