@@ -49,6 +49,7 @@ public final class ImageStore extends VerifiedSnapshotStorage {
     private final Path directory;
     private final RaftOptions raftOptions;
     private final ImageVerifier verifier;
+    private long initialIndex;
     private volatile boolean isDownloadStored;
     private volatile @Nullable IOException downloadSyncFailure;
 
@@ -87,7 +88,25 @@ public final class ImageStore extends VerifiedSnapshotStorage {
     public SnapshotMeta loadPosition(Path snapshot) throws IOException {
         SnapshotMeta position = readPosition(snapshot);
         recordPosition(position);
+        initialIndex = position.getLastIncludedIndex();
         return position;
+    }
+
+    /** JRaft lists the directory again, and takes a failure for no snapshot. It must find the one that was read. */
+    @Override
+    public boolean init(Void options) {
+        if (!super.init(null)) {
+            return false;
+        }
+        if (getLastSnapshotIndex() != initialIndex) {
+            logger.error(
+                    "The newest image in {} had log index {}, and a second listing shows {}. Check the disk, and start again",
+                    directory,
+                    initialIndex,
+                    getLastSnapshotIndex());
+            return false;
+        }
+        return true;
     }
 
     /** Writes, syncs and verifies the files of a new snapshot. */

@@ -2,10 +2,12 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.leasefs.metadata.raft.LogLimits;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +58,33 @@ class ImageLifecycleTest {
             try (InputStream input = Files.newInputStream(member.findImage().orElseThrow())) {
                 assertThat(ListStateMachine.parseImage(input)).isEqualTo(group.acknowledgedEntries);
             }
+        }
+    }
+
+    /** JRaft lists the directory after the member has read its image, and takes a failed listing for an empty one. */
+    @Test
+    void refusesToStartIfTheImageVanishesFromTheSecondListing() throws IOException {
+        try (var group = new TestGroup(directory, 1, new LogLimits(1 << 30, 10, 1 << 30, 0))) {
+            group.commitEntries(10);
+            TestMember member = group.members.getFirst();
+            waitUntil("an image exists", () -> member.findImage().isPresent());
+            member.stop();
+            File snapshot = member.findImage().orElseThrow().getParent().toFile();
+            File hiddenSnapshot = directory.resolve("hidden").toFile();
+            var measurementCount = new AtomicInteger();
+            // The member measures its space once before it reads the image, and once after.
+            member.onSpaceMeasured = () -> {
+                if (measurementCount.incrementAndGet() == 2) {
+                    assertThat(snapshot.renameTo(hiddenSnapshot)).isTrue();
+                }
+            };
+
+            assertThatIOException().isThrownBy(member::start);
+
+            member.stop();
+            assertThat(hiddenSnapshot.renameTo(snapshot)).isTrue();
+            member.start();
+            group.assertAcknowledgedEntriesEverywhere();
         }
     }
 

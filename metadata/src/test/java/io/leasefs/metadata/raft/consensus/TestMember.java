@@ -79,6 +79,7 @@ final class TestMember implements StorageDevice {
     final Map<String, TestMember> misroutedAddresses = new ConcurrentHashMap<>();
 
     volatile long usableBytes = Long.MAX_VALUE;
+    volatile Runnable onSpaceMeasured = () -> {};
     /** Runs in place of the next sync of the log. */
     final AtomicReference<StorageDevice> nextSync = new AtomicReference<>();
 
@@ -316,6 +317,7 @@ final class TestMember implements StorageDevice {
 
     @Override
     public long getUsableBytes(Path path) {
+        onSpaceMeasured.run();
         return usableBytes;
     }
 
