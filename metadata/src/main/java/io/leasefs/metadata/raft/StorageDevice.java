@@ -29,6 +29,8 @@ public interface StorageDevice {
     }
 
     default long getUsableBytes(Path directory) throws IOException {
-        return Files.getFileStore(directory).getUsableSpace();
+        // Unlike a FileStore, a File needs no free descriptor. It reports an error as 0.
+        long usableBytes = directory.toFile().getUsableSpace();
+        return usableBytes > 0 ? usableBytes : Files.getFileStore(directory).getUsableSpace();
     }
 }
