@@ -79,6 +79,7 @@ public final class MetadataState {
         unregisteredServers = new UnregisteredServerTable(idAllocator, header.getUnregisteredServerChecksList());
         listeners.add(unregisteredServers);
         header.getTokensList().forEach(tokens::loadToken);
+        header.getRevokedHashPrefixesList().forEach(tokens::addRevokedHashPrefix);
         header.getFeedsList().forEach(feeds::putFeed);
         feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
         listeners.add(feedEditor);
@@ -146,6 +147,7 @@ public final class MetadataState {
                 .addAllReplacedServers(chunkServers.getReplacedServers())
                 .addAllUnregisteredServerChecks(unregisteredServers.encodeChecks())
                 .addAllTokens(tokens.listTokens(""))
+                .addAllRevokedHashPrefixes(tokens.getRevokedHashPrefixes())
                 .addAllFeeds(feeds.getFeeds())
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllHolds(namespace.getHolds().getHolds())
@@ -464,6 +466,9 @@ public final class MetadataState {
 
     private void revokeToken(ByteString secretHash) {
         if (tokens.removeToken(secretHash)) {
+            if (getLogFormatVersion() >= LogFormat.VERSION_7) {
+                tokens.recordRevocation(secretHash);
+            }
             for (long sessionId : sessions.listOwnedSessionIds(secretHash)) {
                 endSession(sessionId);
             }

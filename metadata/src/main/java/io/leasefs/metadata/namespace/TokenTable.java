@@ -6,6 +6,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.TokenRecord;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +27,8 @@ public final class TokenTable {
 
     /** About 600,000 tokens with one prefix each. The table is part of an image's first block. */
     private static final long MAX_TOTAL_BYTES = 64 << 20;
+
+    private static final int MAX_REVOKED_HASH_COUNT = 100_000;
 
     /** A token with its parsed prefixes. */
     public record TokenEntry(TokenRecord record, List<FilePath> prefixes) {
@@ -53,6 +56,10 @@ public final class TokenTable {
 
     private final NavigableMap<String, TokenRecord> recordsByName = new TreeMap<>();
     private final Map<ByteString, TokenEntry> entriesByHash = new HashMap<>();
+
+    /** Keeps a repeated or delayed creation from undoing a revocation. Oldest first. */
+    private final LongLinkedOpenHashSet revokedHashPrefixes = new LongLinkedOpenHashSet();
+
     private long totalBytes;
     private ByteString signingSalt = ByteString.EMPTY;
 
@@ -119,7 +126,8 @@ public final class TokenTable {
                                 && record.getCanWrite()
                                 && entry.prefixes().stream().allMatch(FilePath::isRoot)),
                 "an admin token can create any other token, so its only path prefix must be /");
-        if (record.equals(recordsByName.get(record.getName()))) {
+        if (record.equals(recordsByName.get(record.getName()))
+                || revokedHashPrefixes.contains(getHashPrefix(record.getSecretHash()))) {
             return;
         }
         if (recordsByName.containsKey(record.getName())
@@ -152,6 +160,25 @@ public final class TokenTable {
             totalBytes -= entry.record().getSerializedSize();
         }
         return entry != null;
+    }
+
+    /** @param secretHash the hash of a token that existed */
+    void recordRevocation(ByteString secretHash) {
+        addRevokedHashPrefix(getHashPrefix(secretHash));
+    }
+
+    void addRevokedHashPrefix(long prefix) {
+        if (revokedHashPrefixes.add(prefix) && revokedHashPrefixes.size() > MAX_REVOKED_HASH_COUNT) {
+            revokedHashPrefixes.removeFirstLong();
+        }
+    }
+
+    Collection<Long> getRevokedHashPrefixes() {
+        return revokedHashPrefixes;
+    }
+
+    private static long getHashPrefix(ByteString secretHash) {
+        return secretHash.asReadOnlyByteBuffer().getLong();
     }
 
     /** Refuses a session of a token that was revoked after the leader accepted the request. */

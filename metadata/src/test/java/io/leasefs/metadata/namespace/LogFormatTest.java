@@ -131,6 +131,22 @@ class LogFormatTest {
         assertThat(driver.getFile("/file").epoch() > lease.getEpoch() + 1).isEqualTo(isStepExpected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 1", "7, 0"})
+    void repeatedCreationUndoesNoRevocationFromVersion7(int version, int expectedTokenCount) throws IOException {
+        var driver = new StateDriver(version);
+        TokenRecord token = Permission.createRecord(
+                "camera", Token.generateToken().computeHash(), Set.of(Permission.READ), List.of("/"));
+        driver.applyEdit(Edit.newBuilder().setCreateToken(token));
+        driver.applyEdit(Edit.newBuilder().setRevokeTokenHash(token.getSecretHash()));
+        driver.reloadState();
+
+        assertThat(driver.applyEdit(Edit.newBuilder().setCreateToken(token)).hasFailure())
+                .isFalse();
+
+        assertThat(driver.getState().getTokens().listTokens("")).hasSize(expectedTokenCount);
+    }
+
     private static StateDriver createStateWithDecommission(int version) throws IOException {
         var driver = new StateDriver(version);
         for (int storageId = 1; storageId <= 4; storageId++) {
