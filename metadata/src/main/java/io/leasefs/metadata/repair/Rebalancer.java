@@ -49,6 +49,10 @@ final class Rebalancer {
     private final Map<ChunkId, Move> movesByChunk = new LinkedHashMap<>();
     private final Map<ServerState, ServerBalance> balancesByServer = new LinkedHashMap<>();
     private final Long2LongOpenHashMap chargedUntilNanosByStorageId = new Long2LongOpenHashMap();
+
+    /** The rate from which {@link #chargedUntilNanosByStorageId} was computed. */
+    private long chargedBytesPerSecond;
+
     private double lastActivePassCount;
     private long movedReplicaCount;
     private boolean isFinishInFlight;
@@ -71,7 +75,9 @@ final class Rebalancer {
     void runPeriodicWork() {
         long nowNanos = scope.getNanos();
         movesByChunk.values().removeIf(move -> nowNanos >= move.expiryNanos);
-        chargedUntilNanosByStorageId.values().removeIf((long nanos) -> nowNanos >= nanos || getBytesPerSecond() == 0);
+        boolean hasRateChanged = getBytesPerSecond() != chargedBytesPerSecond;
+        chargedBytesPerSecond = getBytesPerSecond();
+        chargedUntilNanosByStorageId.values().removeIf((long nanos) -> nowNanos >= nanos || hasRateChanged);
         if (getBytesPerSecond() == 0 || !movesByChunk.isEmpty() || !chargedUntilNanosByStorageId.isEmpty()) {
             lastActivePassCount = cursor.getPassCount();
         }

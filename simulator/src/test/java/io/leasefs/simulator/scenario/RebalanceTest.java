@@ -58,6 +58,19 @@ class RebalanceTest extends ScenarioFixture {
     }
 
     @Test
+    void higherRateAppliesAtOnce() throws IOException {
+        SimulatedChunkServer newServer = addServerToThreeRacks("rack-4");
+        setRebalanceRate(CHUNK_BYTES / 256);
+        runForSeconds(5);
+        assertThat(newServer.getReportedReplicas()).hasSize(1);
+
+        setRebalanceRate(16 << 20);
+        runForSeconds(10);
+
+        assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
+    }
+
+    @Test
     void continuesUnderRecordingAfterFailoverAndRestartOfTarget() throws IOException {
         SimulatedChunkServer newServer = addServerToThreeRacks("rack-4");
         Recording recording = startRecording(1000);
