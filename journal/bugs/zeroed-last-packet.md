@@ -14,7 +14,9 @@
 
 **Still open** for the last batch of a segment, and in the `file` store (`reportsOpenReplicaAsDamagedWhenLastTableIsZeroed`). A power loss
 during a write with one sync can leave any of its sectors zero, so both faults give the same bytes on the disk, and no load can tell them apart.
-Reporting both as damage would leave recoveries to an operator after a power loss. A second sync before each acknowledgement would double
-the flush wait, and only move the problem to its own block. It would save no byte: a flush is lost only if its other two replicas are lost too.
+Reporting both as damage would leave recoveries to an operator after a power loss. A second sync before each acknowledgement does tell them apart.
+It was [built for the `log` store and withdrawn](recovery-waits-after-reordered-write.md), because it doubled the flush wait and failed a fault test. It would save no byte, only
+raise an alert: a flush is lost only if its other two replicas are lost too. A marker that an idle disk writes later, without a wait, would shorten the exposure to the last
+second before a crash. It was not built, because a busy disk always has such a last batch.
 The same holds for several damaged bytes in a last packet whose own payload has a sector of zeros, or ends in zeros: a torn write of other data
 gives those bytes too. [One damaged byte is recognized](damaged-last-packet-looked-torn.md).
